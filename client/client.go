@@ -61,8 +61,9 @@ func New(config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	servers := &verifiedServers{}
-	config.TLSConfig = servers.trackHandshakes(config.TLSConfig)
+	servers, retirements := &verifiedServers{}, &retirementSet{}
+	retirements.setList(nil, config.Retirements)
+	config.TLSConfig = servers.trackHandshakes(retirements.refuseRetiredServers(config.TLSConfig))
 	c := &Client{expiredServerDialOptions: newDialOptions(config), replicaLosses: make(chan struct{}, 1)}
 	config.TLSConfig = refuseExpiredServers(config.TLSConfig)
 	c.config, c.dialOptions = config, newDialOptions(config)
@@ -72,6 +73,7 @@ func New(config Config) (*Client, error) {
 	c.startCertificatePolling(servers)
 	c.router.needsStandbys.Store(!config.DisableRemoteStandby)
 	c.router.setEndpoints(config.Endpoints)
+	c.goroutines.Go(func() { c.pollRetirements(retirements) })
 	if !config.DisableDiscovery {
 		c.goroutines.Go(c.runDiscovery)
 	}

@@ -8,6 +8,8 @@ import (
 	"net"
 	"slices"
 	"time"
+
+	pb "polaris.example/grantd/api/grantdv1"
 )
 
 // Defaults of the durations in [Config].
@@ -46,6 +48,9 @@ type Config struct {
 	// GetClientCertificate, if set, is also called about once a second with an empty request,
 	// and a new certificate replaces the client's connections.
 	TLSConfig *tls.Config
+	// Retirements, from the TrustRecord of an earlier status, are server keys to refuse from the start.
+	// The client also fetches them from the replicas about once a minute.
+	Retirements []*pb.ServerKeyRetirement
 	// GetToken, if set, supplies a bearer token. It is called for each call and about
 	// once a second, so it must cache; see [UseTokenSource] and [UseTokenFile].
 	GetToken func(ctx context.Context) (string, error)

@@ -124,6 +124,8 @@ type fakeReplica struct {
 	onExplain  func() error
 	nodes      atomic.Pointer[[]*pb.NodeStatus]
 	sessions   fakeSessionService
+
+	trustRecord atomic.Pointer[pb.TrustRecord]
 	// isWatchIdle makes a watch send only its first response.
 	isWatchIdle bool
 
@@ -350,7 +352,7 @@ func (r *fakeReplica) BatchWrite(_ context.Context, request *pb.BatchWriteReques
 }
 
 func (r *fakeReplica) GetStatus(context.Context, *pb.GetStatusRequest) (*pb.GetStatusResponse, error) {
-	return &pb.GetStatusResponse{Node: r.name, Nodes: *cmp.Or(r.nodes.Load(), &[]*pb.NodeStatus{})}, nil
+	return &pb.GetStatusResponse{Node: r.name, TrustRecord: r.trustRecord.Load(), Nodes: *cmp.Or(r.nodes.Load(), &[]*pb.NodeStatus{})}, nil
 }
 
 func requireReason(t testing.TB, err error, expected string) {

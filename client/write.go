@@ -96,6 +96,11 @@ func (c *Client) PutNode(ctx context.Context, request *pb.PutNodeRequest) (*pb.W
 	return c.runWrite(ctx, &pb.Write{Operation: &pb.Write_PutNode{PutNode: request}})
 }
 
+// ReportNodeKeys is what each node sends by itself when its server certificate or its CA file changes.
+func (c *Client) ReportNodeKeys(ctx context.Context, request *pb.ReportNodeKeysRequest) (*pb.WriteResult, error) {
+	return c.runWrite(ctx, &pb.Write{Operation: &pb.Write_ReportNodeKeys{ReportNodeKeys: request}})
+}
+
 // RemoveNode removes a check replica.
 func (c *Client) RemoveNode(ctx context.Context, request *pb.RemoveNodeRequest) (*pb.WriteResult, error) {
 	return c.runWrite(ctx, &pb.Write{Operation: &pb.Write_RemoveNode{RemoveNode: request}})

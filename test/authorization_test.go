@@ -200,6 +200,7 @@ func (f *authorizationFixture) listCases() []authorizationCase {
 		}}, admins},
 		{"StageNode", &pb.StageNodeRequest{}, admins},
 		{"RemoveNode", &pb.RemoveNodeRequest{Name: "z1"}, admins},
+		{"ReportNodeKeys", &pb.ReportNodeKeysRequest{Node: "z1", ServerKey: make([]byte, 32)}, admins},
 		// No cold start is waiting, so no caller gets as far as the test of its certificate.
 		{"ConfirmDisks", &pb.ConfirmDisksRequest{}, authenticated},
 		{"AcceptDataLoss", &pb.AcceptDataLossRequest{}, authenticated},

@@ -133,6 +133,13 @@ func (d *testDeployment) loadDescription() *config.Description {
 	return description
 }
 
+// copyDescription returns a client's directory, from which a command learns of no retired server key.
+func (d *testDeployment) copyDescription() string {
+	directory := d.TempDir()
+	harness.RequireNoError(d, config.WriteJSON(filepath.Join(directory, config.DescriptionFileName), d.loadDescription()))
+	return directory
+}
+
 // waitUntilRefused waits until a check at address is not decided.
 func (d *testDeployment) waitUntilRefused(address string) {
 	d.Helper()
@@ -146,7 +153,7 @@ func (d *testDeployment) waitUntilRefused(address string) {
 			"--endpoint",
 			address,
 			"--directory",
-			d.directory,
+			d.copyDescription(),
 		); result.ExitCode != 2 {
 			return fmt.Errorf("check at %s: %+v; expected exit code 2", address, result)
 		}

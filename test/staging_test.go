@@ -6,7 +6,7 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/ops/deployment"
-	"polaris.example/grantd/internal/protocol/membership"
+	"polaris.example/grantd/internal/protocol/trustsync"
 	"polaris.example/grantd/test/harness"
 )
 
@@ -17,7 +17,7 @@ func TestStageNodeNeedsTheAuthoritysSignatureAndSparesARunningNode(t *testing.T)
 	status, err := admin.GetStatus(t.Context(), &pb.GetStatusRequest{})
 	harness.RequireNoError(t, err)
 	node := status.GetNodes()[0].GetNode()
-	request := &pb.StageNodeRequest{Node: node, ReplacedPeerKey: membership.GetNewestPeerKey(node)}
+	request := &pb.StageNodeRequest{Node: node, ReplacedPeerKey: trustsync.GetNewestPeerKey(node)}
 	node.PeerKeys = [][]byte{make([]byte, 32)}
 	expectRefusal := func(fragment string) {
 		t.Helper()

@@ -23,6 +23,61 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type TrustRecord_Authority_State int32
+
+const (
+	TrustRecord_Authority_STATE_UNSPECIFIED TrustRecord_Authority_State = 0
+	// Each node whose CA file has the authority accepts it.
+	TrustRecord_Authority_TRUSTED TrustRecord_Authority_State = 1
+	// A majority of the voters, or all that had it, have removed it. No node accepts it until a majority has it again.
+	TrustRecord_Authority_REMOVED TrustRecord_Authority_State = 2
+	// No node accepts it again.
+	TrustRecord_Authority_RETIRED TrustRecord_Authority_State = 3
+)
+
+// Enum value maps for TrustRecord_Authority_State.
+var (
+	TrustRecord_Authority_State_name = map[int32]string{
+		0: "STATE_UNSPECIFIED",
+		1: "TRUSTED",
+		2: "REMOVED",
+		3: "RETIRED",
+	}
+	TrustRecord_Authority_State_value = map[string]int32{
+		"STATE_UNSPECIFIED": 0,
+		"TRUSTED":           1,
+		"REMOVED":           2,
+		"RETIRED":           3,
+	}
+)
+
+func (x TrustRecord_Authority_State) Enum() *TrustRecord_Authority_State {
+	p := new(TrustRecord_Authority_State)
+	*p = x
+	return p
+}
+
+func (x TrustRecord_Authority_State) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (TrustRecord_Authority_State) Descriptor() protoreflect.EnumDescriptor {
+	return file_grantd_v1_cluster_proto_enumTypes[0].Descriptor()
+}
+
+func (TrustRecord_Authority_State) Type() protoreflect.EnumType {
+	return &file_grantd_v1_cluster_proto_enumTypes[0]
+}
+
+func (x TrustRecord_Authority_State) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use TrustRecord_Authority_State.Descriptor instead.
+func (TrustRecord_Authority_State) EnumDescriptor() ([]byte, []int) {
+	return file_grantd_v1_cluster_proto_rawDescGZIP(), []int{1, 2, 0}
+}
+
 // Node is one machine of the cluster: a replica and its witness.
 type Node struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -126,6 +181,299 @@ func (x *Node) GetWitnessKeys() [][]byte {
 	return nil
 }
 
+// TrustRecord is everything by which the cluster recognizes its nodes and the issuers of its callers.
+type TrustRecord struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Nodes []*Node                `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	// Rises with every change of the record. It is 0 until the first change in cluster format 5.
+	Generation uint64 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	// Rises with every data loss. Of two records, the newer has the higher epoch, or else the higher generation.
+	Epoch    uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Machines []*TrustRecord_Machine `protobuf:"bytes,4,rep,name=machines,proto3" json:"machines,omitempty"`
+	// The last change that removed a node.
+	LastRemoval   *TrustRecord_Revision    `protobuf:"bytes,5,opt,name=last_removal,json=lastRemoval,proto3" json:"last_removal,omitempty"`
+	Authorities   []*TrustRecord_Authority `protobuf:"bytes,6,rep,name=authorities,proto3" json:"authorities,omitempty"`
+	Retirements   []*ServerKeyRetirement   `protobuf:"bytes,7,rep,name=retirements,proto3" json:"retirements,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TrustRecord) Reset() {
+	*x = TrustRecord{}
+	mi := &file_grantd_v1_cluster_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TrustRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TrustRecord) ProtoMessage() {}
+
+func (x *TrustRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_grantd_v1_cluster_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TrustRecord.ProtoReflect.Descriptor instead.
+func (*TrustRecord) Descriptor() ([]byte, []int) {
+	return file_grantd_v1_cluster_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *TrustRecord) GetNodes() []*Node {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+func (x *TrustRecord) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *TrustRecord) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *TrustRecord) GetMachines() []*TrustRecord_Machine {
+	if x != nil {
+		return x.Machines
+	}
+	return nil
+}
+
+func (x *TrustRecord) GetLastRemoval() *TrustRecord_Revision {
+	if x != nil {
+		return x.LastRemoval
+	}
+	return nil
+}
+
+func (x *TrustRecord) GetAuthorities() []*TrustRecord_Authority {
+	if x != nil {
+		return x.Authorities
+	}
+	return nil
+}
+
+func (x *TrustRecord) GetRetirements() []*ServerKeyRetirement {
+	if x != nil {
+		return x.Retirements
+	}
+	return nil
+}
+
+// ServerKeyRetirement makes clients refuse server certificates of the authority that has signed it.
+type ServerKeyRetirement struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in TrustRecord.Machine.server_keys. The authority's own key stands for all of its server certificates.
+	KeyFingerprints [][]byte `protobuf:"bytes,1,rep,name=key_fingerprints,json=keyFingerprints,proto3" json:"key_fingerprints,omitempty"`
+	// The authority's DER SubjectPublicKeyInfo, and its signature of the fingerprints. Both are empty
+	// if the change was made without the authority's private key. Clients ignore such a retirement.
+	AuthorityPublicKey []byte `protobuf:"bytes,2,opt,name=authority_public_key,json=authorityPublicKey,proto3" json:"authority_public_key,omitempty"`
+	Signature          []byte `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *ServerKeyRetirement) Reset() {
+	*x = ServerKeyRetirement{}
+	mi := &file_grantd_v1_cluster_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ServerKeyRetirement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ServerKeyRetirement) ProtoMessage() {}
+
+func (x *ServerKeyRetirement) ProtoReflect() protoreflect.Message {
+	mi := &file_grantd_v1_cluster_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ServerKeyRetirement.ProtoReflect.Descriptor instead.
+func (*ServerKeyRetirement) Descriptor() ([]byte, []int) {
+	return file_grantd_v1_cluster_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ServerKeyRetirement) GetKeyFingerprints() [][]byte {
+	if x != nil {
+		return x.KeyFingerprints
+	}
+	return nil
+}
+
+func (x *ServerKeyRetirement) GetAuthorityPublicKey() []byte {
+	if x != nil {
+		return x.AuthorityPublicKey
+	}
+	return nil
+}
+
+func (x *ServerKeyRetirement) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
+// ServerKeyChange is the effect of a write on the server keys of the TrustRecord. A retry may change it.
+type ServerKeyChange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The key of a certificate that was issued for the node.
+	AddedKey      []byte                 `protobuf:"bytes,1,opt,name=added_key,json=addedKey,proto3" json:"added_key,omitempty"`
+	Retirements   []*ServerKeyRetirement `protobuf:"bytes,2,rep,name=retirements,proto3" json:"retirements,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ServerKeyChange) Reset() {
+	*x = ServerKeyChange{}
+	mi := &file_grantd_v1_cluster_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ServerKeyChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ServerKeyChange) ProtoMessage() {}
+
+func (x *ServerKeyChange) ProtoReflect() protoreflect.Message {
+	mi := &file_grantd_v1_cluster_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ServerKeyChange.ProtoReflect.Descriptor instead.
+func (*ServerKeyChange) Descriptor() ([]byte, []int) {
+	return file_grantd_v1_cluster_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ServerKeyChange) GetAddedKey() []byte {
+	if x != nil {
+		return x.AddedKey
+	}
+	return nil
+}
+
+func (x *ServerKeyChange) GetRetirements() []*ServerKeyRetirement {
+	if x != nil {
+		return x.Retirements
+	}
+	return nil
+}
+
+// ReportNodeKeysRequest has the keys in one node's files, each as the SHA-256 of its DER SubjectPublicKeyInfo.
+type ReportNodeKeysRequest struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	OperationId string                 `protobuf:"bytes,1,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
+	Node        string                 `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
+	// As in PutNodeRequest.
+	ExpectedGeneration uint64 `protobuf:"varint,3,opt,name=expected_generation,json=expectedGeneration,proto3" json:"expected_generation,omitempty"`
+	ServerKey          []byte `protobuf:"bytes,4,opt,name=server_key,json=serverKey,proto3" json:"server_key,omitempty"`
+	// The authorities of the node's CA file that may name a subject. They count only for a voter.
+	AuthorityKeys [][]byte `protobuf:"bytes,5,rep,name=authority_keys,json=authorityKeys,proto3" json:"authority_keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportNodeKeysRequest) Reset() {
+	*x = ReportNodeKeysRequest{}
+	mi := &file_grantd_v1_cluster_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportNodeKeysRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportNodeKeysRequest) ProtoMessage() {}
+
+func (x *ReportNodeKeysRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_grantd_v1_cluster_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportNodeKeysRequest.ProtoReflect.Descriptor instead.
+func (*ReportNodeKeysRequest) Descriptor() ([]byte, []int) {
+	return file_grantd_v1_cluster_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ReportNodeKeysRequest) GetOperationId() string {
+	if x != nil {
+		return x.OperationId
+	}
+	return ""
+}
+
+func (x *ReportNodeKeysRequest) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *ReportNodeKeysRequest) GetExpectedGeneration() uint64 {
+	if x != nil {
+		return x.ExpectedGeneration
+	}
+	return 0
+}
+
+func (x *ReportNodeKeysRequest) GetServerKey() []byte {
+	if x != nil {
+		return x.ServerKey
+	}
+	return nil
+}
+
+func (x *ReportNodeKeysRequest) GetAuthorityKeys() [][]byte {
+	if x != nil {
+		return x.AuthorityKeys
+	}
+	return nil
+}
+
 type PutNodeRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	OperationId string                 `protobuf:"bytes,1,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
@@ -133,14 +481,19 @@ type PutNodeRequest struct {
 	// Refuses the write with FAILED_PRECONDITION unless the node's entry equals this. Set it when node is derived
 	// from an entry that was read earlier. An empty message requires that there is no entry. A retry may change it.
 	// It needs cluster format 4.
-	ExpectedNode  *Node `protobuf:"bytes,4,opt,name=expected_node,json=expectedNode,proto3" json:"expected_node,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ExpectedNode *Node `protobuf:"bytes,4,opt,name=expected_node,json=expectedNode,proto3" json:"expected_node,omitempty"`
+	// The generation of the TrustRecord that the caller has read. The write is refused with FAILED_PRECONDITION if a later
+	// generation has changed the node. With 0, it is refused if the node has changed since the time in operation_id.
+	// A retry may change it. It and server_keys need cluster format 5.
+	ExpectedGeneration uint64           `protobuf:"varint,5,opt,name=expected_generation,json=expectedGeneration,proto3" json:"expected_generation,omitempty"`
+	ServerKeys         *ServerKeyChange `protobuf:"bytes,6,opt,name=server_keys,json=serverKeys,proto3" json:"server_keys,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *PutNodeRequest) Reset() {
 	*x = PutNodeRequest{}
-	mi := &file_grantd_v1_cluster_proto_msgTypes[1]
+	mi := &file_grantd_v1_cluster_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -152,7 +505,7 @@ func (x *PutNodeRequest) String() string {
 func (*PutNodeRequest) ProtoMessage() {}
 
 func (x *PutNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_cluster_proto_msgTypes[1]
+	mi := &file_grantd_v1_cluster_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -165,7 +518,7 @@ func (x *PutNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutNodeRequest.ProtoReflect.Descriptor instead.
 func (*PutNodeRequest) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_cluster_proto_rawDescGZIP(), []int{1}
+	return file_grantd_v1_cluster_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PutNodeRequest) GetOperationId() string {
@@ -189,17 +542,34 @@ func (x *PutNodeRequest) GetExpectedNode() *Node {
 	return nil
 }
 
+func (x *PutNodeRequest) GetExpectedGeneration() uint64 {
+	if x != nil {
+		return x.ExpectedGeneration
+	}
+	return 0
+}
+
+func (x *PutNodeRequest) GetServerKeys() *ServerKeyChange {
+	if x != nil {
+		return x.ServerKeys
+	}
+	return nil
+}
+
 type RemoveNodeRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	OperationId   string                 `protobuf:"bytes,1,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
-	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	OperationId string                 `protobuf:"bytes,1,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
+	Name        string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	// As in PutNodeRequest.
+	ExpectedGeneration uint64           `protobuf:"varint,3,opt,name=expected_generation,json=expectedGeneration,proto3" json:"expected_generation,omitempty"`
+	ServerKeys         *ServerKeyChange `protobuf:"bytes,4,opt,name=server_keys,json=serverKeys,proto3" json:"server_keys,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_grantd_v1_cluster_proto_msgTypes[2]
+	mi := &file_grantd_v1_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -211,7 +581,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_cluster_proto_msgTypes[2]
+	mi := &file_grantd_v1_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -224,7 +594,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_cluster_proto_rawDescGZIP(), []int{2}
+	return file_grantd_v1_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RemoveNodeRequest) GetOperationId() string {
@@ -241,6 +611,20 @@ func (x *RemoveNodeRequest) GetName() string {
 	return ""
 }
 
+func (x *RemoveNodeRequest) GetExpectedGeneration() uint64 {
+	if x != nil {
+		return x.ExpectedGeneration
+	}
+	return 0
+}
+
+func (x *RemoveNodeRequest) GetServerKeys() *ServerKeyChange {
+	if x != nil {
+		return x.ServerKeys
+	}
+	return nil
+}
+
 // StageNodeRequest replaces the machine of a voter while the cluster has no quorum.
 type StageNodeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -249,16 +633,19 @@ type StageNodeRequest struct {
 	// The last of the peer_keys of the entry that it replaces. Further requests with the same node
 	// can name keys of later entries, which the replica may have missed.
 	ReplacedPeerKey []byte `protobuf:"bytes,2,opt,name=replaced_peer_key,json=replacedPeerKey,proto3" json:"replaced_peer_key,omitempty"`
-	// A signature of the cluster ID and the other fields, made with the key of a trusted
+	// A signature of the cluster ID, node, replaced_peer_key and expected_generation, made with the key of a trusted
 	// certificate authority. No role suffices, because the replica may have missed its removal.
-	Signature     []byte `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Signature []byte `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
+	// Unless it is 0, the request also replaces any machine that got the name at or before this generation.
+	ExpectedGeneration uint64           `protobuf:"varint,4,opt,name=expected_generation,json=expectedGeneration,proto3" json:"expected_generation,omitempty"`
+	ServerKeys         *ServerKeyChange `protobuf:"bytes,5,opt,name=server_keys,json=serverKeys,proto3" json:"server_keys,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *StageNodeRequest) Reset() {
 	*x = StageNodeRequest{}
-	mi := &file_grantd_v1_cluster_proto_msgTypes[3]
+	mi := &file_grantd_v1_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -270,7 +657,7 @@ func (x *StageNodeRequest) String() string {
 func (*StageNodeRequest) ProtoMessage() {}
 
 func (x *StageNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_cluster_proto_msgTypes[3]
+	mi := &file_grantd_v1_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -283,7 +670,7 @@ func (x *StageNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageNodeRequest.ProtoReflect.Descriptor instead.
 func (*StageNodeRequest) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_cluster_proto_rawDescGZIP(), []int{3}
+	return file_grantd_v1_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StageNodeRequest) GetNode() *Node {
@@ -307,6 +694,20 @@ func (x *StageNodeRequest) GetSignature() []byte {
 	return nil
 }
 
+func (x *StageNodeRequest) GetExpectedGeneration() uint64 {
+	if x != nil {
+		return x.ExpectedGeneration
+	}
+	return 0
+}
+
+func (x *StageNodeRequest) GetServerKeys() *ServerKeyChange {
+	if x != nil {
+		return x.ServerKeys
+	}
+	return nil
+}
+
 type StageNodeResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -315,7 +716,7 @@ type StageNodeResponse struct {
 
 func (x *StageNodeResponse) Reset() {
 	*x = StageNodeResponse{}
-	mi := &file_grantd_v1_cluster_proto_msgTypes[4]
+	mi := &file_grantd_v1_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -327,7 +728,7 @@ func (x *StageNodeResponse) String() string {
 func (*StageNodeResponse) ProtoMessage() {}
 
 func (x *StageNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_cluster_proto_msgTypes[4]
+	mi := &file_grantd_v1_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -340,7 +741,7 @@ func (x *StageNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageNodeResponse.ProtoReflect.Descriptor instead.
 func (*StageNodeResponse) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_cluster_proto_rawDescGZIP(), []int{4}
+	return file_grantd_v1_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 type AcceptDataLossRequest struct {
@@ -351,7 +752,7 @@ type AcceptDataLossRequest struct {
 
 func (x *AcceptDataLossRequest) Reset() {
 	*x = AcceptDataLossRequest{}
-	mi := &file_grantd_v1_cluster_proto_msgTypes[5]
+	mi := &file_grantd_v1_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -363,7 +764,7 @@ func (x *AcceptDataLossRequest) String() string {
 func (*AcceptDataLossRequest) ProtoMessage() {}
 
 func (x *AcceptDataLossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_cluster_proto_msgTypes[5]
+	mi := &file_grantd_v1_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -376,7 +777,7 @@ func (x *AcceptDataLossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptDataLossRequest.ProtoReflect.Descriptor instead.
 func (*AcceptDataLossRequest) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_cluster_proto_rawDescGZIP(), []int{5}
+	return file_grantd_v1_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 type AcceptDataLossResponse struct {
@@ -387,7 +788,7 @@ type AcceptDataLossResponse struct {
 
 func (x *AcceptDataLossResponse) Reset() {
 	*x = AcceptDataLossResponse{}
-	mi := &file_grantd_v1_cluster_proto_msgTypes[6]
+	mi := &file_grantd_v1_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -399,7 +800,7 @@ func (x *AcceptDataLossResponse) String() string {
 func (*AcceptDataLossResponse) ProtoMessage() {}
 
 func (x *AcceptDataLossResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_cluster_proto_msgTypes[6]
+	mi := &file_grantd_v1_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -412,7 +813,7 @@ func (x *AcceptDataLossResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptDataLossResponse.ProtoReflect.Descriptor instead.
 func (*AcceptDataLossResponse) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_cluster_proto_rawDescGZIP(), []int{6}
+	return file_grantd_v1_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 type ConfirmDisksRequest struct {
@@ -423,7 +824,7 @@ type ConfirmDisksRequest struct {
 
 func (x *ConfirmDisksRequest) Reset() {
 	*x = ConfirmDisksRequest{}
-	mi := &file_grantd_v1_cluster_proto_msgTypes[7]
+	mi := &file_grantd_v1_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -435,7 +836,7 @@ func (x *ConfirmDisksRequest) String() string {
 func (*ConfirmDisksRequest) ProtoMessage() {}
 
 func (x *ConfirmDisksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_cluster_proto_msgTypes[7]
+	mi := &file_grantd_v1_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -448,7 +849,7 @@ func (x *ConfirmDisksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmDisksRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmDisksRequest) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_cluster_proto_rawDescGZIP(), []int{7}
+	return file_grantd_v1_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 type ConfirmDisksResponse struct {
@@ -459,7 +860,7 @@ type ConfirmDisksResponse struct {
 
 func (x *ConfirmDisksResponse) Reset() {
 	*x = ConfirmDisksResponse{}
-	mi := &file_grantd_v1_cluster_proto_msgTypes[8]
+	mi := &file_grantd_v1_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -471,7 +872,7 @@ func (x *ConfirmDisksResponse) String() string {
 func (*ConfirmDisksResponse) ProtoMessage() {}
 
 func (x *ConfirmDisksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_cluster_proto_msgTypes[8]
+	mi := &file_grantd_v1_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -484,7 +885,7 @@ func (x *ConfirmDisksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmDisksResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmDisksResponse) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_cluster_proto_rawDescGZIP(), []int{8}
+	return file_grantd_v1_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 type GetStatusRequest struct {
@@ -495,7 +896,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_grantd_v1_cluster_proto_msgTypes[9]
+	mi := &file_grantd_v1_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -507,7 +908,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_cluster_proto_msgTypes[9]
+	mi := &file_grantd_v1_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -520,7 +921,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_cluster_proto_rawDescGZIP(), []int{9}
+	return file_grantd_v1_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 type GetStatusResponse struct {
@@ -554,6 +955,12 @@ type GetStatusResponse struct {
 	// True while grants wait for AcceptGrants after a recovery with data loss.
 	GrantsSuspended bool          `protobuf:"varint,18,opt,name=grants_suspended,json=grantsSuspended,proto3" json:"grants_suspended,omitempty"`
 	Nodes           []*NodeStatus `protobuf:"bytes,19,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	// The newest committed record that the replica knows; unset while its generation is 0.
+	TrustRecord *TrustRecord `protobuf:"bytes,270,opt,name=trust_record,json=trustRecord,proto3" json:"trust_record,omitempty"`
+	// The SHA-256 of the DER SubjectPublicKeyInfo of the replica's server certificate.
+	ServerKey []byte `protobuf:"bytes,271,opt,name=server_key,json=serverKey,proto3" json:"server_key,omitempty"`
+	// True if the replica may have missed the revocation of the caller's credential, and so omits what no recovery needs.
+	DetailsWithheld bool `protobuf:"varint,272,opt,name=details_withheld,json=detailsWithheld,proto3" json:"details_withheld,omitempty"`
 	// Checks decided since the process started, by read path.
 	LeaseCheckCount  uint64 `protobuf:"varint,20,opt,name=lease_check_count,json=leaseCheckCount,proto3" json:"lease_check_count,omitempty"`
 	QuorumCheckCount uint64 `protobuf:"varint,21,opt,name=quorum_check_count,json=quorumCheckCount,proto3" json:"quorum_check_count,omitempty"`
@@ -615,7 +1022,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_grantd_v1_cluster_proto_msgTypes[10]
+	mi := &file_grantd_v1_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -627,7 +1034,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_cluster_proto_msgTypes[10]
+	mi := &file_grantd_v1_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -640,7 +1047,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_cluster_proto_rawDescGZIP(), []int{10}
+	return file_grantd_v1_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetStatusResponse) GetNode() string {
@@ -774,6 +1181,27 @@ func (x *GetStatusResponse) GetNodes() []*NodeStatus {
 		return x.Nodes
 	}
 	return nil
+}
+
+func (x *GetStatusResponse) GetTrustRecord() *TrustRecord {
+	if x != nil {
+		return x.TrustRecord
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetServerKey() []byte {
+	if x != nil {
+		return x.ServerKey
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetDetailsWithheld() bool {
+	if x != nil {
+		return x.DetailsWithheld
+	}
+	return false
 }
 
 func (x *GetStatusResponse) GetLeaseCheckCount() uint64 {
@@ -989,7 +1417,7 @@ type ResourceStatus struct {
 
 func (x *ResourceStatus) Reset() {
 	*x = ResourceStatus{}
-	mi := &file_grantd_v1_cluster_proto_msgTypes[11]
+	mi := &file_grantd_v1_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1001,7 +1429,7 @@ func (x *ResourceStatus) String() string {
 func (*ResourceStatus) ProtoMessage() {}
 
 func (x *ResourceStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_cluster_proto_msgTypes[11]
+	mi := &file_grantd_v1_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1014,7 +1442,7 @@ func (x *ResourceStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResourceStatus.ProtoReflect.Descriptor instead.
 func (*ResourceStatus) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_cluster_proto_rawDescGZIP(), []int{11}
+	return file_grantd_v1_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ResourceStatus) GetDiskReserveBytes() uint64 {
@@ -1077,7 +1505,7 @@ type LogArchiveStatus struct {
 
 func (x *LogArchiveStatus) Reset() {
 	*x = LogArchiveStatus{}
-	mi := &file_grantd_v1_cluster_proto_msgTypes[12]
+	mi := &file_grantd_v1_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1089,7 +1517,7 @@ func (x *LogArchiveStatus) String() string {
 func (*LogArchiveStatus) ProtoMessage() {}
 
 func (x *LogArchiveStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_cluster_proto_msgTypes[12]
+	mi := &file_grantd_v1_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1102,7 +1530,7 @@ func (x *LogArchiveStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogArchiveStatus.ProtoReflect.Descriptor instead.
 func (*LogArchiveStatus) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_cluster_proto_rawDescGZIP(), []int{12}
+	return file_grantd_v1_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LogArchiveStatus) GetLastIndex() uint64 {
@@ -1160,7 +1588,7 @@ type AuditArchiveStatus struct {
 
 func (x *AuditArchiveStatus) Reset() {
 	*x = AuditArchiveStatus{}
-	mi := &file_grantd_v1_cluster_proto_msgTypes[13]
+	mi := &file_grantd_v1_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1172,7 +1600,7 @@ func (x *AuditArchiveStatus) String() string {
 func (*AuditArchiveStatus) ProtoMessage() {}
 
 func (x *AuditArchiveStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_cluster_proto_msgTypes[13]
+	mi := &file_grantd_v1_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1185,7 +1613,7 @@ func (x *AuditArchiveStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditArchiveStatus.ProtoReflect.Descriptor instead.
 func (*AuditArchiveStatus) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_cluster_proto_rawDescGZIP(), []int{13}
+	return file_grantd_v1_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AuditArchiveStatus) GetSegmentCount() uint64 {
@@ -1271,7 +1699,7 @@ type AuthorityStatus struct {
 
 func (x *AuthorityStatus) Reset() {
 	*x = AuthorityStatus{}
-	mi := &file_grantd_v1_cluster_proto_msgTypes[14]
+	mi := &file_grantd_v1_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1283,7 +1711,7 @@ func (x *AuthorityStatus) String() string {
 func (*AuthorityStatus) ProtoMessage() {}
 
 func (x *AuthorityStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_cluster_proto_msgTypes[14]
+	mi := &file_grantd_v1_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1296,7 +1724,7 @@ func (x *AuthorityStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuthorityStatus.ProtoReflect.Descriptor instead.
 func (*AuthorityStatus) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_cluster_proto_rawDescGZIP(), []int{14}
+	return file_grantd_v1_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AuthorityStatus) GetFingerprint() string {
@@ -1384,6 +1812,8 @@ type NodeStatus struct {
 	Staged bool `protobuf:"varint,31,opt,name=staged,proto3" json:"staged,omitempty"`
 	// With staged: the entry that the cluster still has, and that a PutNode must expect.
 	CommittedNode *Node `protobuf:"bytes,41,opt,name=committed_node,json=committedNode,proto3" json:"committed_node,omitempty"`
+	// A replacement from StageNode that the cluster will not commit, because the name has passed to a machine that its author did not know of.
+	RejectedNode *Node `protobuf:"bytes,42,opt,name=rejected_node,json=rejectedNode,proto3" json:"rejected_node,omitempty"`
 	// The newest cluster format that the node supports; 0 if it was not heard from.
 	SupportedFormat uint32 `protobuf:"varint,20,opt,name=supported_format,json=supportedFormat,proto3" json:"supported_format,omitempty"`
 	// True for a reachable voter that has answered none of the answering replica's lease rounds within the
@@ -1395,7 +1825,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_grantd_v1_cluster_proto_msgTypes[15]
+	mi := &file_grantd_v1_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1407,7 +1837,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_cluster_proto_msgTypes[15]
+	mi := &file_grantd_v1_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1420,7 +1850,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_cluster_proto_rawDescGZIP(), []int{15}
+	return file_grantd_v1_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *NodeStatus) GetNode() *Node {
@@ -1472,6 +1902,13 @@ func (x *NodeStatus) GetCommittedNode() *Node {
 	return nil
 }
 
+func (x *NodeStatus) GetRejectedNode() *Node {
+	if x != nil {
+		return x.RejectedNode
+	}
+	return nil
+}
+
 func (x *NodeStatus) GetSupportedFormat() uint32 {
 	if x != nil {
 		return x.SupportedFormat
@@ -1484,6 +1921,202 @@ func (x *NodeStatus) GetRepliesMissing() bool {
 		return x.RepliesMissing
 	}
 	return false
+}
+
+// Revision identifies one change of the record.
+type TrustRecord_Revision struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Generation    uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	TimeFloor     *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=time_floor,json=timeFloor,proto3" json:"time_floor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TrustRecord_Revision) Reset() {
+	*x = TrustRecord_Revision{}
+	mi := &file_grantd_v1_cluster_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TrustRecord_Revision) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TrustRecord_Revision) ProtoMessage() {}
+
+func (x *TrustRecord_Revision) ProtoReflect() protoreflect.Message {
+	mi := &file_grantd_v1_cluster_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TrustRecord_Revision.ProtoReflect.Descriptor instead.
+func (*TrustRecord_Revision) Descriptor() ([]byte, []int) {
+	return file_grantd_v1_cluster_proto_rawDescGZIP(), []int{1, 0}
+}
+
+func (x *TrustRecord_Revision) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *TrustRecord_Revision) GetTimeFloor() *timestamppb.Timestamp {
+	if x != nil {
+		return x.TimeFloor
+	}
+	return nil
+}
+
+// Machine is what the cluster has recorded about the present holder of a node's name.
+type TrustRecord_Machine struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	// The generation that gave the name to this machine.
+	AdmissionGeneration uint64 `protobuf:"varint,2,opt,name=admission_generation,json=admissionGeneration,proto3" json:"admission_generation,omitempty"`
+	// The last change of the node's entry.
+	LastChange *TrustRecord_Revision `protobuf:"bytes,3,opt,name=last_change,json=lastChange,proto3" json:"last_change,omitempty"`
+	// The SHA-256 of the DER SubjectPublicKeyInfo of each server certificate that the machine has had, the newest last.
+	ServerKeys    [][]byte `protobuf:"bytes,4,rep,name=server_keys,json=serverKeys,proto3" json:"server_keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TrustRecord_Machine) Reset() {
+	*x = TrustRecord_Machine{}
+	mi := &file_grantd_v1_cluster_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TrustRecord_Machine) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TrustRecord_Machine) ProtoMessage() {}
+
+func (x *TrustRecord_Machine) ProtoReflect() protoreflect.Message {
+	mi := &file_grantd_v1_cluster_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TrustRecord_Machine.ProtoReflect.Descriptor instead.
+func (*TrustRecord_Machine) Descriptor() ([]byte, []int) {
+	return file_grantd_v1_cluster_proto_rawDescGZIP(), []int{1, 1}
+}
+
+func (x *TrustRecord_Machine) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *TrustRecord_Machine) GetAdmissionGeneration() uint64 {
+	if x != nil {
+		return x.AdmissionGeneration
+	}
+	return 0
+}
+
+func (x *TrustRecord_Machine) GetLastChange() *TrustRecord_Revision {
+	if x != nil {
+		return x.LastChange
+	}
+	return nil
+}
+
+func (x *TrustRecord_Machine) GetServerKeys() [][]byte {
+	if x != nil {
+		return x.ServerKeys
+	}
+	return nil
+}
+
+// Authority is a certificate authority that a voter has had in its CA file, or that an admin has retired.
+type TrustRecord_Authority struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The SHA-256 of the authority's DER SubjectPublicKeyInfo.
+	KeyFingerprint []byte                      `protobuf:"bytes,1,opt,name=key_fingerprint,json=keyFingerprint,proto3" json:"key_fingerprint,omitempty"`
+	State          TrustRecord_Authority_State `protobuf:"varint,2,opt,name=state,proto3,enum=grantd.v1.TrustRecord_Authority_State" json:"state,omitempty"`
+	// The voters whose CA files have the authority, and those that have removed it while it is TRUSTED.
+	ListedBy      []string `protobuf:"bytes,3,rep,name=listed_by,json=listedBy,proto3" json:"listed_by,omitempty"`
+	RemovedBy     []string `protobuf:"bytes,4,rep,name=removed_by,json=removedBy,proto3" json:"removed_by,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TrustRecord_Authority) Reset() {
+	*x = TrustRecord_Authority{}
+	mi := &file_grantd_v1_cluster_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TrustRecord_Authority) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TrustRecord_Authority) ProtoMessage() {}
+
+func (x *TrustRecord_Authority) ProtoReflect() protoreflect.Message {
+	mi := &file_grantd_v1_cluster_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TrustRecord_Authority.ProtoReflect.Descriptor instead.
+func (*TrustRecord_Authority) Descriptor() ([]byte, []int) {
+	return file_grantd_v1_cluster_proto_rawDescGZIP(), []int{1, 2}
+}
+
+func (x *TrustRecord_Authority) GetKeyFingerprint() []byte {
+	if x != nil {
+		return x.KeyFingerprint
+	}
+	return nil
+}
+
+func (x *TrustRecord_Authority) GetState() TrustRecord_Authority_State {
+	if x != nil {
+		return x.State
+	}
+	return TrustRecord_Authority_STATE_UNSPECIFIED
+}
+
+func (x *TrustRecord_Authority) GetListedBy() []string {
+	if x != nil {
+		return x.ListedBy
+	}
+	return nil
+}
+
+func (x *TrustRecord_Authority) GetRemovedBy() []string {
+	if x != nil {
+		return x.RemovedBy
+	}
+	return nil
 }
 
 var File_grantd_v1_cluster_proto protoreflect.FileDescriptor
@@ -1499,24 +2132,81 @@ const file_grantd_v1_cluster_proto_rawDesc = "" +
 	"\fgrpc_address\x18\x05 \x01(\tR\vgrpcAddress\x12\x19\n" +
 	"\bhttp_url\x18\x06 \x01(\tR\ahttpUrl\x12\x1b\n" +
 	"\tpeer_keys\x18\a \x03(\fR\bpeerKeys\x12!\n" +
-	"\fwitness_keys\x18\b \x03(\fR\vwitnessKeys\"\x94\x01\n" +
+	"\fwitness_keys\x18\b \x03(\fR\vwitnessKeys\"\x85\a\n" +
+	"\vTrustRecord\x12%\n" +
+	"\x05nodes\x18\x01 \x03(\v2\x0f.grantd.v1.NodeR\x05nodes\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\x04R\n" +
+	"generation\x12\x14\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12:\n" +
+	"\bmachines\x18\x04 \x03(\v2\x1e.grantd.v1.TrustRecord.MachineR\bmachines\x12B\n" +
+	"\flast_removal\x18\x05 \x01(\v2\x1f.grantd.v1.TrustRecord.RevisionR\vlastRemoval\x12B\n" +
+	"\vauthorities\x18\x06 \x03(\v2 .grantd.v1.TrustRecord.AuthorityR\vauthorities\x12@\n" +
+	"\vretirements\x18\a \x03(\v2\x1e.grantd.v1.ServerKeyRetirementR\vretirements\x1ae\n" +
+	"\bRevision\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\x04R\n" +
+	"generation\x129\n" +
+	"\n" +
+	"time_floor\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\ttimeFloor\x1a\xb3\x01\n" +
+	"\aMachine\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x121\n" +
+	"\x14admission_generation\x18\x02 \x01(\x04R\x13admissionGeneration\x12@\n" +
+	"\vlast_change\x18\x03 \x01(\v2\x1f.grantd.v1.TrustRecord.RevisionR\n" +
+	"lastChange\x12\x1f\n" +
+	"\vserver_keys\x18\x04 \x03(\fR\n" +
+	"serverKeys\x1a\xf5\x01\n" +
+	"\tAuthority\x12'\n" +
+	"\x0fkey_fingerprint\x18\x01 \x01(\fR\x0ekeyFingerprint\x12<\n" +
+	"\x05state\x18\x02 \x01(\x0e2&.grantd.v1.TrustRecord.Authority.StateR\x05state\x12\x1b\n" +
+	"\tlisted_by\x18\x03 \x03(\tR\blistedBy\x12\x1d\n" +
+	"\n" +
+	"removed_by\x18\x04 \x03(\tR\tremovedBy\"E\n" +
+	"\x05State\x12\x15\n" +
+	"\x11STATE_UNSPECIFIED\x10\x00\x12\v\n" +
+	"\aTRUSTED\x10\x01\x12\v\n" +
+	"\aREMOVED\x10\x02\x12\v\n" +
+	"\aRETIRED\x10\x03\"\x90\x01\n" +
+	"\x13ServerKeyRetirement\x12)\n" +
+	"\x10key_fingerprints\x18\x01 \x03(\fR\x0fkeyFingerprints\x120\n" +
+	"\x14authority_public_key\x18\x02 \x01(\fR\x12authorityPublicKey\x12\x1c\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"p\n" +
+	"\x0fServerKeyChange\x12\x1b\n" +
+	"\tadded_key\x18\x01 \x01(\fR\baddedKey\x12@\n" +
+	"\vretirements\x18\x02 \x03(\v2\x1e.grantd.v1.ServerKeyRetirementR\vretirements\"\xc5\x01\n" +
+	"\x15ReportNodeKeysRequest\x12!\n" +
+	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12\x12\n" +
+	"\x04node\x18\x02 \x01(\tR\x04node\x12/\n" +
+	"\x13expected_generation\x18\x03 \x01(\x04R\x12expectedGeneration\x12\x1d\n" +
+	"\n" +
+	"server_key\x18\x04 \x01(\fR\tserverKey\x12%\n" +
+	"\x0eauthority_keys\x18\x05 \x03(\fR\rauthorityKeys\"\x82\x02\n" +
 	"\x0ePutNodeRequest\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12#\n" +
 	"\x04node\x18\x02 \x01(\v2\x0f.grantd.v1.NodeR\x04node\x124\n" +
-	"\rexpected_node\x18\x04 \x01(\v2\x0f.grantd.v1.NodeR\fexpectedNodeJ\x04\b\x03\x10\x04\"J\n" +
+	"\rexpected_node\x18\x04 \x01(\v2\x0f.grantd.v1.NodeR\fexpectedNode\x12/\n" +
+	"\x13expected_generation\x18\x05 \x01(\x04R\x12expectedGeneration\x12;\n" +
+	"\vserver_keys\x18\x06 \x01(\v2\x1a.grantd.v1.ServerKeyChangeR\n" +
+	"serverKeysJ\x04\b\x03\x10\x04\"\xb8\x01\n" +
 	"\x11RemoveNodeRequest\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\"\x81\x01\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12/\n" +
+	"\x13expected_generation\x18\x03 \x01(\x04R\x12expectedGeneration\x12;\n" +
+	"\vserver_keys\x18\x04 \x01(\v2\x1a.grantd.v1.ServerKeyChangeR\n" +
+	"serverKeys\"\xef\x01\n" +
 	"\x10StageNodeRequest\x12#\n" +
 	"\x04node\x18\x01 \x01(\v2\x0f.grantd.v1.NodeR\x04node\x12*\n" +
 	"\x11replaced_peer_key\x18\x02 \x01(\fR\x0freplacedPeerKey\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"\x13\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\x12/\n" +
+	"\x13expected_generation\x18\x04 \x01(\x04R\x12expectedGeneration\x12;\n" +
+	"\vserver_keys\x18\x05 \x01(\v2\x1a.grantd.v1.ServerKeyChangeR\n" +
+	"serverKeys\"\x13\n" +
 	"\x11StageNodeResponse\"\x17\n" +
 	"\x15AcceptDataLossRequest\"\x18\n" +
 	"\x16AcceptDataLossResponse\"\x15\n" +
 	"\x13ConfirmDisksRequest\"\x16\n" +
 	"\x14ConfirmDisksResponse\"\x12\n" +
-	"\x10GetStatusRequest\"\xf7\x10\n" +
+	"\x10GetStatusRequest\"\xff\x11\n" +
 	"\x11GetStatusResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x1d\n" +
@@ -1541,7 +2231,11 @@ const file_grantd_v1_cluster_proto_rawDesc = "" +
 	"\vgrant_count\x18\x11 \x01(\x04R\n" +
 	"grantCount\x12)\n" +
 	"\x10grants_suspended\x18\x12 \x01(\bR\x0fgrantsSuspended\x12+\n" +
-	"\x05nodes\x18\x13 \x03(\v2\x15.grantd.v1.NodeStatusR\x05nodes\x12*\n" +
+	"\x05nodes\x18\x13 \x03(\v2\x15.grantd.v1.NodeStatusR\x05nodes\x12:\n" +
+	"\ftrust_record\x18\x8e\x02 \x01(\v2\x16.grantd.v1.TrustRecordR\vtrustRecord\x12\x1e\n" +
+	"\n" +
+	"server_key\x18\x8f\x02 \x01(\fR\tserverKey\x12*\n" +
+	"\x10details_withheld\x18\x90\x02 \x01(\bR\x0fdetailsWithheld\x12*\n" +
 	"\x11lease_check_count\x18\x14 \x01(\x04R\x0fleaseCheckCount\x12,\n" +
 	"\x12quorum_check_count\x18\x15 \x01(\x04R\x10quorumCheckCount\x12!\n" +
 	"\fcommit_index\x18\x1e \x01(\x04R\vcommitIndex\x12%\n" +
@@ -1612,7 +2306,7 @@ const file_grantd_v1_cluster_proto_rawDesc = "" +
 	"\bsubjects\x18\b \x03(\tR\bsubjects\x12\x16\n" +
 	"\x06groups\x18\t \x03(\tR\x06groups\x12 \n" +
 	"\vcertificate\x18\n" +
-	" \x01(\fR\vcertificate\"\xea\x02\n" +
+	" \x01(\fR\vcertificate\"\xa0\x03\n" +
 	"\n" +
 	"NodeStatus\x12#\n" +
 	"\x04node\x18\x01 \x01(\v2\x0f.grantd.v1.NodeR\x04node\x12\x1c\n" +
@@ -1622,7 +2316,8 @@ const file_grantd_v1_cluster_proto_rawDesc = "" +
 	"holdsLease\x12/\n" +
 	"\binterval\x18\x05 \x01(\v2\x13.grantd.v1.IntervalR\binterval\x12\x16\n" +
 	"\x06staged\x18\x1f \x01(\bR\x06staged\x126\n" +
-	"\x0ecommitted_node\x18) \x01(\v2\x0f.grantd.v1.NodeR\rcommittedNode\x12)\n" +
+	"\x0ecommitted_node\x18) \x01(\v2\x0f.grantd.v1.NodeR\rcommittedNode\x124\n" +
+	"\rrejected_node\x18* \x01(\v2\x0f.grantd.v1.NodeR\frejectedNode\x12)\n" +
 	"\x10supported_format\x18\x14 \x01(\rR\x0fsupportedFormat\x12'\n" +
 	"\x0freplies_missing\x18( \x01(\bR\x0erepliesMissingB%Z#polaris.example/grantd/api/grantdv1b\x06proto3"
 
@@ -1638,59 +2333,82 @@ func file_grantd_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_grantd_v1_cluster_proto_rawDescData
 }
 
-var file_grantd_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_grantd_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_grantd_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_grantd_v1_cluster_proto_goTypes = []any{
-	(*Node)(nil),                   // 0: grantd.v1.Node
-	(*PutNodeRequest)(nil),         // 1: grantd.v1.PutNodeRequest
-	(*RemoveNodeRequest)(nil),      // 2: grantd.v1.RemoveNodeRequest
-	(*StageNodeRequest)(nil),       // 3: grantd.v1.StageNodeRequest
-	(*StageNodeResponse)(nil),      // 4: grantd.v1.StageNodeResponse
-	(*AcceptDataLossRequest)(nil),  // 5: grantd.v1.AcceptDataLossRequest
-	(*AcceptDataLossResponse)(nil), // 6: grantd.v1.AcceptDataLossResponse
-	(*ConfirmDisksRequest)(nil),    // 7: grantd.v1.ConfirmDisksRequest
-	(*ConfirmDisksResponse)(nil),   // 8: grantd.v1.ConfirmDisksResponse
-	(*GetStatusRequest)(nil),       // 9: grantd.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),      // 10: grantd.v1.GetStatusResponse
-	(*ResourceStatus)(nil),         // 11: grantd.v1.ResourceStatus
-	(*LogArchiveStatus)(nil),       // 12: grantd.v1.LogArchiveStatus
-	(*AuditArchiveStatus)(nil),     // 13: grantd.v1.AuditArchiveStatus
-	(*AuthorityStatus)(nil),        // 14: grantd.v1.AuthorityStatus
-	(*NodeStatus)(nil),             // 15: grantd.v1.NodeStatus
-	(*timestamppb.Timestamp)(nil),  // 16: google.protobuf.Timestamp
-	(*Error)(nil),                  // 17: grantd.v1.Error
-	(*Interval)(nil),               // 18: grantd.v1.Interval
-	(*durationpb.Duration)(nil),    // 19: google.protobuf.Duration
+	(TrustRecord_Authority_State)(0), // 0: grantd.v1.TrustRecord.Authority.State
+	(*Node)(nil),                     // 1: grantd.v1.Node
+	(*TrustRecord)(nil),              // 2: grantd.v1.TrustRecord
+	(*ServerKeyRetirement)(nil),      // 3: grantd.v1.ServerKeyRetirement
+	(*ServerKeyChange)(nil),          // 4: grantd.v1.ServerKeyChange
+	(*ReportNodeKeysRequest)(nil),    // 5: grantd.v1.ReportNodeKeysRequest
+	(*PutNodeRequest)(nil),           // 6: grantd.v1.PutNodeRequest
+	(*RemoveNodeRequest)(nil),        // 7: grantd.v1.RemoveNodeRequest
+	(*StageNodeRequest)(nil),         // 8: grantd.v1.StageNodeRequest
+	(*StageNodeResponse)(nil),        // 9: grantd.v1.StageNodeResponse
+	(*AcceptDataLossRequest)(nil),    // 10: grantd.v1.AcceptDataLossRequest
+	(*AcceptDataLossResponse)(nil),   // 11: grantd.v1.AcceptDataLossResponse
+	(*ConfirmDisksRequest)(nil),      // 12: grantd.v1.ConfirmDisksRequest
+	(*ConfirmDisksResponse)(nil),     // 13: grantd.v1.ConfirmDisksResponse
+	(*GetStatusRequest)(nil),         // 14: grantd.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),        // 15: grantd.v1.GetStatusResponse
+	(*ResourceStatus)(nil),           // 16: grantd.v1.ResourceStatus
+	(*LogArchiveStatus)(nil),         // 17: grantd.v1.LogArchiveStatus
+	(*AuditArchiveStatus)(nil),       // 18: grantd.v1.AuditArchiveStatus
+	(*AuthorityStatus)(nil),          // 19: grantd.v1.AuthorityStatus
+	(*NodeStatus)(nil),               // 20: grantd.v1.NodeStatus
+	(*TrustRecord_Revision)(nil),     // 21: grantd.v1.TrustRecord.Revision
+	(*TrustRecord_Machine)(nil),      // 22: grantd.v1.TrustRecord.Machine
+	(*TrustRecord_Authority)(nil),    // 23: grantd.v1.TrustRecord.Authority
+	(*timestamppb.Timestamp)(nil),    // 24: google.protobuf.Timestamp
+	(*Error)(nil),                    // 25: grantd.v1.Error
+	(*Interval)(nil),                 // 26: grantd.v1.Interval
+	(*durationpb.Duration)(nil),      // 27: google.protobuf.Duration
 }
 var file_grantd_v1_cluster_proto_depIdxs = []int32{
-	0,  // 0: grantd.v1.PutNodeRequest.node:type_name -> grantd.v1.Node
-	0,  // 1: grantd.v1.PutNodeRequest.expected_node:type_name -> grantd.v1.Node
-	0,  // 2: grantd.v1.StageNodeRequest.node:type_name -> grantd.v1.Node
-	16, // 3: grantd.v1.GetStatusResponse.time_floor:type_name -> google.protobuf.Timestamp
-	17, // 4: grantd.v1.GetStatusResponse.error:type_name -> grantd.v1.Error
-	18, // 5: grantd.v1.GetStatusResponse.interval:type_name -> grantd.v1.Interval
-	19, // 6: grantd.v1.GetStatusResponse.lease_remaining:type_name -> google.protobuf.Duration
-	15, // 7: grantd.v1.GetStatusResponse.nodes:type_name -> grantd.v1.NodeStatus
-	16, // 8: grantd.v1.GetStatusResponse.last_log_floor:type_name -> google.protobuf.Timestamp
-	16, // 9: grantd.v1.GetStatusResponse.server_certificate_expires_at:type_name -> google.protobuf.Timestamp
-	16, // 10: grantd.v1.GetStatusResponse.ca_certificate_expires_at:type_name -> google.protobuf.Timestamp
-	18, // 11: grantd.v1.GetStatusResponse.witness_interval:type_name -> grantd.v1.Interval
-	14, // 12: grantd.v1.GetStatusResponse.authorities:type_name -> grantd.v1.AuthorityStatus
-	13, // 13: grantd.v1.GetStatusResponse.audit_archive:type_name -> grantd.v1.AuditArchiveStatus
-	12, // 14: grantd.v1.GetStatusResponse.log_archive:type_name -> grantd.v1.LogArchiveStatus
-	11, // 15: grantd.v1.GetStatusResponse.resources:type_name -> grantd.v1.ResourceStatus
-	19, // 16: grantd.v1.GetStatusResponse.max_clock_uncertainty:type_name -> google.protobuf.Duration
-	19, // 17: grantd.v1.GetStatusResponse.running_sync_duration:type_name -> google.protobuf.Duration
-	16, // 18: grantd.v1.AuditArchiveStatus.oldest_time:type_name -> google.protobuf.Timestamp
-	16, // 19: grantd.v1.AuthorityStatus.expires_at:type_name -> google.protobuf.Timestamp
-	19, // 20: grantd.v1.AuthorityStatus.idle_duration:type_name -> google.protobuf.Duration
-	0,  // 21: grantd.v1.NodeStatus.node:type_name -> grantd.v1.Node
-	18, // 22: grantd.v1.NodeStatus.interval:type_name -> grantd.v1.Interval
-	0,  // 23: grantd.v1.NodeStatus.committed_node:type_name -> grantd.v1.Node
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	1,  // 0: grantd.v1.TrustRecord.nodes:type_name -> grantd.v1.Node
+	22, // 1: grantd.v1.TrustRecord.machines:type_name -> grantd.v1.TrustRecord.Machine
+	21, // 2: grantd.v1.TrustRecord.last_removal:type_name -> grantd.v1.TrustRecord.Revision
+	23, // 3: grantd.v1.TrustRecord.authorities:type_name -> grantd.v1.TrustRecord.Authority
+	3,  // 4: grantd.v1.TrustRecord.retirements:type_name -> grantd.v1.ServerKeyRetirement
+	3,  // 5: grantd.v1.ServerKeyChange.retirements:type_name -> grantd.v1.ServerKeyRetirement
+	1,  // 6: grantd.v1.PutNodeRequest.node:type_name -> grantd.v1.Node
+	1,  // 7: grantd.v1.PutNodeRequest.expected_node:type_name -> grantd.v1.Node
+	4,  // 8: grantd.v1.PutNodeRequest.server_keys:type_name -> grantd.v1.ServerKeyChange
+	4,  // 9: grantd.v1.RemoveNodeRequest.server_keys:type_name -> grantd.v1.ServerKeyChange
+	1,  // 10: grantd.v1.StageNodeRequest.node:type_name -> grantd.v1.Node
+	4,  // 11: grantd.v1.StageNodeRequest.server_keys:type_name -> grantd.v1.ServerKeyChange
+	24, // 12: grantd.v1.GetStatusResponse.time_floor:type_name -> google.protobuf.Timestamp
+	25, // 13: grantd.v1.GetStatusResponse.error:type_name -> grantd.v1.Error
+	26, // 14: grantd.v1.GetStatusResponse.interval:type_name -> grantd.v1.Interval
+	27, // 15: grantd.v1.GetStatusResponse.lease_remaining:type_name -> google.protobuf.Duration
+	20, // 16: grantd.v1.GetStatusResponse.nodes:type_name -> grantd.v1.NodeStatus
+	2,  // 17: grantd.v1.GetStatusResponse.trust_record:type_name -> grantd.v1.TrustRecord
+	24, // 18: grantd.v1.GetStatusResponse.last_log_floor:type_name -> google.protobuf.Timestamp
+	24, // 19: grantd.v1.GetStatusResponse.server_certificate_expires_at:type_name -> google.protobuf.Timestamp
+	24, // 20: grantd.v1.GetStatusResponse.ca_certificate_expires_at:type_name -> google.protobuf.Timestamp
+	26, // 21: grantd.v1.GetStatusResponse.witness_interval:type_name -> grantd.v1.Interval
+	19, // 22: grantd.v1.GetStatusResponse.authorities:type_name -> grantd.v1.AuthorityStatus
+	18, // 23: grantd.v1.GetStatusResponse.audit_archive:type_name -> grantd.v1.AuditArchiveStatus
+	17, // 24: grantd.v1.GetStatusResponse.log_archive:type_name -> grantd.v1.LogArchiveStatus
+	16, // 25: grantd.v1.GetStatusResponse.resources:type_name -> grantd.v1.ResourceStatus
+	27, // 26: grantd.v1.GetStatusResponse.max_clock_uncertainty:type_name -> google.protobuf.Duration
+	27, // 27: grantd.v1.GetStatusResponse.running_sync_duration:type_name -> google.protobuf.Duration
+	24, // 28: grantd.v1.AuditArchiveStatus.oldest_time:type_name -> google.protobuf.Timestamp
+	24, // 29: grantd.v1.AuthorityStatus.expires_at:type_name -> google.protobuf.Timestamp
+	27, // 30: grantd.v1.AuthorityStatus.idle_duration:type_name -> google.protobuf.Duration
+	1,  // 31: grantd.v1.NodeStatus.node:type_name -> grantd.v1.Node
+	26, // 32: grantd.v1.NodeStatus.interval:type_name -> grantd.v1.Interval
+	1,  // 33: grantd.v1.NodeStatus.committed_node:type_name -> grantd.v1.Node
+	1,  // 34: grantd.v1.NodeStatus.rejected_node:type_name -> grantd.v1.Node
+	24, // 35: grantd.v1.TrustRecord.Revision.time_floor:type_name -> google.protobuf.Timestamp
+	21, // 36: grantd.v1.TrustRecord.Machine.last_change:type_name -> grantd.v1.TrustRecord.Revision
+	0,  // 37: grantd.v1.TrustRecord.Authority.state:type_name -> grantd.v1.TrustRecord.Authority.State
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_grantd_v1_cluster_proto_init() }
@@ -1704,13 +2422,14 @@ func file_grantd_v1_cluster_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_grantd_v1_cluster_proto_rawDesc), len(file_grantd_v1_cluster_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   16,
+			NumEnums:      1,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_grantd_v1_cluster_proto_goTypes,
 		DependencyIndexes: file_grantd_v1_cluster_proto_depIdxs,
+		EnumInfos:         file_grantd_v1_cluster_proto_enumTypes,
 		MessageInfos:      file_grantd_v1_cluster_proto_msgTypes,
 	}.Build()
 	File_grantd_v1_cluster_proto = out.File

@@ -64,7 +64,7 @@ const file_grantd_v1_grantd_proto_rawDesc = "" +
 	"\vDeprovision\x12\x1d.grantd.v1.DeprovisionRequest\x1a\x16.grantd.v1.WriteResult\x12O\n" +
 	"\x12AddDirectoryMember\x12!.grantd.v1.DirectoryMemberRequest\x1a\x16.grantd.v1.WriteResult\x12R\n" +
 	"\x15RemoveDirectoryMember\x12!.grantd.v1.DirectoryMemberRequest\x1a\x16.grantd.v1.WriteResult\x12g\n" +
-	"\x14ListDirectoryEntries\x12&.grantd.v1.ListDirectoryEntriesRequest\x1a'.grantd.v1.ListDirectoryEntriesResponse2\xf5\x0e\n" +
+	"\x14ListDirectoryEntries\x12&.grantd.v1.ListDirectoryEntriesRequest\x1a'.grantd.v1.ListDirectoryEntriesResponse2\xc1\x0f\n" +
 	"\fAdminService\x129\n" +
 	"\aAddRole\x12\x16.grantd.v1.RoleRequest\x1a\x16.grantd.v1.WriteResult\x12<\n" +
 	"\n" +
@@ -89,7 +89,8 @@ const file_grantd_v1_grantd_proto_rawDesc = "" +
 	"\tGetStatus\x12\x1b.grantd.v1.GetStatusRequest\x1a\x1c.grantd.v1.GetStatusResponse\x12<\n" +
 	"\aPutNode\x12\x19.grantd.v1.PutNodeRequest\x1a\x16.grantd.v1.WriteResult\x12B\n" +
 	"\n" +
-	"RemoveNode\x12\x1c.grantd.v1.RemoveNodeRequest\x1a\x16.grantd.v1.WriteResult\x12U\n" +
+	"RemoveNode\x12\x1c.grantd.v1.RemoveNodeRequest\x1a\x16.grantd.v1.WriteResult\x12J\n" +
+	"\x0eReportNodeKeys\x12 .grantd.v1.ReportNodeKeysRequest\x1a\x16.grantd.v1.WriteResult\x12U\n" +
 	"\x0eAcceptDataLoss\x12 .grantd.v1.AcceptDataLossRequest\x1a!.grantd.v1.AcceptDataLossResponse\x12O\n" +
 	"\fConfirmDisks\x12\x1e.grantd.v1.ConfirmDisksRequest\x1a\x1f.grantd.v1.ConfirmDisksResponse\x12F\n" +
 	"\tStageNode\x12\x1b.grantd.v1.StageNodeRequest\x1a\x1c.grantd.v1.StageNodeResponse\x12F\n" +
@@ -146,35 +147,36 @@ var file_grantd_v1_grantd_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),                // 45: grantd.v1.GetStatusRequest
 	(*PutNodeRequest)(nil),                  // 46: grantd.v1.PutNodeRequest
 	(*RemoveNodeRequest)(nil),               // 47: grantd.v1.RemoveNodeRequest
-	(*AcceptDataLossRequest)(nil),           // 48: grantd.v1.AcceptDataLossRequest
-	(*ConfirmDisksRequest)(nil),             // 49: grantd.v1.ConfirmDisksRequest
-	(*StageNodeRequest)(nil),                // 50: grantd.v1.StageNodeRequest
-	(*AcceptGrantsRequest)(nil),             // 51: grantd.v1.AcceptGrantsRequest
-	(*AcceptTimeRequest)(nil),               // 52: grantd.v1.AcceptTimeRequest
-	(*WriteResult)(nil),                     // 53: grantd.v1.WriteResult
-	(*BatchWriteResponse)(nil),              // 54: grantd.v1.BatchWriteResponse
-	(*CheckResponse)(nil),                   // 55: grantd.v1.CheckResponse
-	(*BatchCheckResponse)(nil),              // 56: grantd.v1.BatchCheckResponse
-	(*CheckStreamResponse)(nil),             // 57: grantd.v1.CheckStreamResponse
-	(*ExplainResponse)(nil),                 // 58: grantd.v1.ExplainResponse
-	(*GetGrantResponse)(nil),                // 59: grantd.v1.GetGrantResponse
-	(*ListGrantsResponse)(nil),              // 60: grantd.v1.ListGrantsResponse
-	(*ListSubjectsResponse)(nil),            // 61: grantd.v1.ListSubjectsResponse
-	(*ListResourcesResponse)(nil),           // 62: grantd.v1.ListResourcesResponse
-	(*ListActionsResponse)(nil),             // 63: grantd.v1.ListActionsResponse
-	(*ListGroupsResponse)(nil),              // 64: grantd.v1.ListGroupsResponse
-	(*ListMembershipsResponse)(nil),         // 65: grantd.v1.ListMembershipsResponse
-	(*ListActionSetsResponse)(nil),          // 66: grantd.v1.ListActionSetsResponse
-	(*ListDirectoryEntriesResponse)(nil),    // 67: grantd.v1.ListDirectoryEntriesResponse
-	(*ListRolesResponse)(nil),               // 68: grantd.v1.ListRolesResponse
-	(*ListQuotasResponse)(nil),              // 69: grantd.v1.ListQuotasResponse
-	(*ListRevokedCertificatesResponse)(nil), // 70: grantd.v1.ListRevokedCertificatesResponse
-	(*ListSuspendedSubjectsResponse)(nil),   // 71: grantd.v1.ListSuspendedSubjectsResponse
-	(*ListPeopleResponse)(nil),              // 72: grantd.v1.ListPeopleResponse
-	(*GetStatusResponse)(nil),               // 73: grantd.v1.GetStatusResponse
-	(*AcceptDataLossResponse)(nil),          // 74: grantd.v1.AcceptDataLossResponse
-	(*ConfirmDisksResponse)(nil),            // 75: grantd.v1.ConfirmDisksResponse
-	(*StageNodeResponse)(nil),               // 76: grantd.v1.StageNodeResponse
+	(*ReportNodeKeysRequest)(nil),           // 48: grantd.v1.ReportNodeKeysRequest
+	(*AcceptDataLossRequest)(nil),           // 49: grantd.v1.AcceptDataLossRequest
+	(*ConfirmDisksRequest)(nil),             // 50: grantd.v1.ConfirmDisksRequest
+	(*StageNodeRequest)(nil),                // 51: grantd.v1.StageNodeRequest
+	(*AcceptGrantsRequest)(nil),             // 52: grantd.v1.AcceptGrantsRequest
+	(*AcceptTimeRequest)(nil),               // 53: grantd.v1.AcceptTimeRequest
+	(*WriteResult)(nil),                     // 54: grantd.v1.WriteResult
+	(*BatchWriteResponse)(nil),              // 55: grantd.v1.BatchWriteResponse
+	(*CheckResponse)(nil),                   // 56: grantd.v1.CheckResponse
+	(*BatchCheckResponse)(nil),              // 57: grantd.v1.BatchCheckResponse
+	(*CheckStreamResponse)(nil),             // 58: grantd.v1.CheckStreamResponse
+	(*ExplainResponse)(nil),                 // 59: grantd.v1.ExplainResponse
+	(*GetGrantResponse)(nil),                // 60: grantd.v1.GetGrantResponse
+	(*ListGrantsResponse)(nil),              // 61: grantd.v1.ListGrantsResponse
+	(*ListSubjectsResponse)(nil),            // 62: grantd.v1.ListSubjectsResponse
+	(*ListResourcesResponse)(nil),           // 63: grantd.v1.ListResourcesResponse
+	(*ListActionsResponse)(nil),             // 64: grantd.v1.ListActionsResponse
+	(*ListGroupsResponse)(nil),              // 65: grantd.v1.ListGroupsResponse
+	(*ListMembershipsResponse)(nil),         // 66: grantd.v1.ListMembershipsResponse
+	(*ListActionSetsResponse)(nil),          // 67: grantd.v1.ListActionSetsResponse
+	(*ListDirectoryEntriesResponse)(nil),    // 68: grantd.v1.ListDirectoryEntriesResponse
+	(*ListRolesResponse)(nil),               // 69: grantd.v1.ListRolesResponse
+	(*ListQuotasResponse)(nil),              // 70: grantd.v1.ListQuotasResponse
+	(*ListRevokedCertificatesResponse)(nil), // 71: grantd.v1.ListRevokedCertificatesResponse
+	(*ListSuspendedSubjectsResponse)(nil),   // 72: grantd.v1.ListSuspendedSubjectsResponse
+	(*ListPeopleResponse)(nil),              // 73: grantd.v1.ListPeopleResponse
+	(*GetStatusResponse)(nil),               // 74: grantd.v1.GetStatusResponse
+	(*AcceptDataLossResponse)(nil),          // 75: grantd.v1.AcceptDataLossResponse
+	(*ConfirmDisksResponse)(nil),            // 76: grantd.v1.ConfirmDisksResponse
+	(*StageNodeResponse)(nil),               // 77: grantd.v1.StageNodeResponse
 }
 var file_grantd_v1_grantd_proto_depIdxs = []int32{
 	0,  // 0: grantd.v1.PermissionService.Grant:input_type -> grantd.v1.GrantRequest
@@ -231,72 +233,74 @@ var file_grantd_v1_grantd_proto_depIdxs = []int32{
 	45, // 51: grantd.v1.AdminService.GetStatus:input_type -> grantd.v1.GetStatusRequest
 	46, // 52: grantd.v1.AdminService.PutNode:input_type -> grantd.v1.PutNodeRequest
 	47, // 53: grantd.v1.AdminService.RemoveNode:input_type -> grantd.v1.RemoveNodeRequest
-	48, // 54: grantd.v1.AdminService.AcceptDataLoss:input_type -> grantd.v1.AcceptDataLossRequest
-	49, // 55: grantd.v1.AdminService.ConfirmDisks:input_type -> grantd.v1.ConfirmDisksRequest
-	50, // 56: grantd.v1.AdminService.StageNode:input_type -> grantd.v1.StageNodeRequest
-	51, // 57: grantd.v1.AdminService.AcceptGrants:input_type -> grantd.v1.AcceptGrantsRequest
-	52, // 58: grantd.v1.AdminService.AcceptTime:input_type -> grantd.v1.AcceptTimeRequest
-	53, // 59: grantd.v1.PermissionService.Grant:output_type -> grantd.v1.WriteResult
-	53, // 60: grantd.v1.PermissionService.Delegate:output_type -> grantd.v1.WriteResult
-	53, // 61: grantd.v1.PermissionService.Renew:output_type -> grantd.v1.WriteResult
-	53, // 62: grantd.v1.PermissionService.Revoke:output_type -> grantd.v1.WriteResult
-	53, // 63: grantd.v1.PermissionService.RevokeSubject:output_type -> grantd.v1.WriteResult
-	53, // 64: grantd.v1.PermissionService.RecordImport:output_type -> grantd.v1.WriteResult
-	54, // 65: grantd.v1.PermissionService.BatchWrite:output_type -> grantd.v1.BatchWriteResponse
-	55, // 66: grantd.v1.PermissionService.Check:output_type -> grantd.v1.CheckResponse
-	56, // 67: grantd.v1.PermissionService.BatchCheck:output_type -> grantd.v1.BatchCheckResponse
-	57, // 68: grantd.v1.PermissionService.CheckStream:output_type -> grantd.v1.CheckStreamResponse
-	58, // 69: grantd.v1.PermissionService.Explain:output_type -> grantd.v1.ExplainResponse
-	59, // 70: grantd.v1.PermissionService.GetGrant:output_type -> grantd.v1.GetGrantResponse
-	60, // 71: grantd.v1.PermissionService.ListGrants:output_type -> grantd.v1.ListGrantsResponse
-	61, // 72: grantd.v1.PermissionService.ListSubjects:output_type -> grantd.v1.ListSubjectsResponse
-	62, // 73: grantd.v1.PermissionService.ListResources:output_type -> grantd.v1.ListResourcesResponse
-	63, // 74: grantd.v1.PermissionService.ListActions:output_type -> grantd.v1.ListActionsResponse
-	53, // 75: grantd.v1.GroupService.CreateGroup:output_type -> grantd.v1.WriteResult
-	53, // 76: grantd.v1.GroupService.DeleteGroup:output_type -> grantd.v1.WriteResult
-	53, // 77: grantd.v1.GroupService.AddGroupAdmin:output_type -> grantd.v1.WriteResult
-	53, // 78: grantd.v1.GroupService.RemoveGroupAdmin:output_type -> grantd.v1.WriteResult
-	53, // 79: grantd.v1.GroupService.AddMember:output_type -> grantd.v1.WriteResult
-	53, // 80: grantd.v1.GroupService.RemoveMember:output_type -> grantd.v1.WriteResult
-	64, // 81: grantd.v1.GroupService.ListGroups:output_type -> grantd.v1.ListGroupsResponse
-	65, // 82: grantd.v1.GroupService.ListMemberships:output_type -> grantd.v1.ListMembershipsResponse
-	53, // 83: grantd.v1.GroupService.PutActionSet:output_type -> grantd.v1.WriteResult
-	53, // 84: grantd.v1.GroupService.RemoveActions:output_type -> grantd.v1.WriteResult
-	53, // 85: grantd.v1.GroupService.DeleteActionSet:output_type -> grantd.v1.WriteResult
-	66, // 86: grantd.v1.GroupService.ListActionSets:output_type -> grantd.v1.ListActionSetsResponse
-	53, // 87: grantd.v1.GroupService.PutDirectoryEntry:output_type -> grantd.v1.WriteResult
-	53, // 88: grantd.v1.GroupService.DeleteDirectoryEntry:output_type -> grantd.v1.WriteResult
-	53, // 89: grantd.v1.GroupService.Deprovision:output_type -> grantd.v1.WriteResult
-	53, // 90: grantd.v1.GroupService.AddDirectoryMember:output_type -> grantd.v1.WriteResult
-	53, // 91: grantd.v1.GroupService.RemoveDirectoryMember:output_type -> grantd.v1.WriteResult
-	67, // 92: grantd.v1.GroupService.ListDirectoryEntries:output_type -> grantd.v1.ListDirectoryEntriesResponse
-	53, // 93: grantd.v1.AdminService.AddRole:output_type -> grantd.v1.WriteResult
-	53, // 94: grantd.v1.AdminService.RemoveRole:output_type -> grantd.v1.WriteResult
-	68, // 95: grantd.v1.AdminService.ListRoles:output_type -> grantd.v1.ListRolesResponse
-	53, // 96: grantd.v1.AdminService.SetQuota:output_type -> grantd.v1.WriteResult
-	69, // 97: grantd.v1.AdminService.ListQuotas:output_type -> grantd.v1.ListQuotasResponse
-	53, // 98: grantd.v1.AdminService.RevokeCertificate:output_type -> grantd.v1.WriteResult
-	53, // 99: grantd.v1.AdminService.RevokeToken:output_type -> grantd.v1.WriteResult
-	70, // 100: grantd.v1.AdminService.ListRevokedCertificates:output_type -> grantd.v1.ListRevokedCertificatesResponse
-	53, // 101: grantd.v1.AdminService.RetireAuthority:output_type -> grantd.v1.WriteResult
-	53, // 102: grantd.v1.AdminService.RecordAuthorityScopes:output_type -> grantd.v1.WriteResult
-	53, // 103: grantd.v1.AdminService.SuspendSubject:output_type -> grantd.v1.WriteResult
-	53, // 104: grantd.v1.AdminService.ReinstateSubject:output_type -> grantd.v1.WriteResult
-	71, // 105: grantd.v1.AdminService.ListSuspendedSubjects:output_type -> grantd.v1.ListSuspendedSubjectsResponse
-	53, // 106: grantd.v1.AdminService.LinkSubject:output_type -> grantd.v1.WriteResult
-	53, // 107: grantd.v1.AdminService.UnlinkSubject:output_type -> grantd.v1.WriteResult
-	53, // 108: grantd.v1.AdminService.ConfirmPerson:output_type -> grantd.v1.WriteResult
-	72, // 109: grantd.v1.AdminService.ListPeople:output_type -> grantd.v1.ListPeopleResponse
-	73, // 110: grantd.v1.AdminService.GetStatus:output_type -> grantd.v1.GetStatusResponse
-	53, // 111: grantd.v1.AdminService.PutNode:output_type -> grantd.v1.WriteResult
-	53, // 112: grantd.v1.AdminService.RemoveNode:output_type -> grantd.v1.WriteResult
-	74, // 113: grantd.v1.AdminService.AcceptDataLoss:output_type -> grantd.v1.AcceptDataLossResponse
-	75, // 114: grantd.v1.AdminService.ConfirmDisks:output_type -> grantd.v1.ConfirmDisksResponse
-	76, // 115: grantd.v1.AdminService.StageNode:output_type -> grantd.v1.StageNodeResponse
-	53, // 116: grantd.v1.AdminService.AcceptGrants:output_type -> grantd.v1.WriteResult
-	53, // 117: grantd.v1.AdminService.AcceptTime:output_type -> grantd.v1.WriteResult
-	59, // [59:118] is the sub-list for method output_type
-	0,  // [0:59] is the sub-list for method input_type
+	48, // 54: grantd.v1.AdminService.ReportNodeKeys:input_type -> grantd.v1.ReportNodeKeysRequest
+	49, // 55: grantd.v1.AdminService.AcceptDataLoss:input_type -> grantd.v1.AcceptDataLossRequest
+	50, // 56: grantd.v1.AdminService.ConfirmDisks:input_type -> grantd.v1.ConfirmDisksRequest
+	51, // 57: grantd.v1.AdminService.StageNode:input_type -> grantd.v1.StageNodeRequest
+	52, // 58: grantd.v1.AdminService.AcceptGrants:input_type -> grantd.v1.AcceptGrantsRequest
+	53, // 59: grantd.v1.AdminService.AcceptTime:input_type -> grantd.v1.AcceptTimeRequest
+	54, // 60: grantd.v1.PermissionService.Grant:output_type -> grantd.v1.WriteResult
+	54, // 61: grantd.v1.PermissionService.Delegate:output_type -> grantd.v1.WriteResult
+	54, // 62: grantd.v1.PermissionService.Renew:output_type -> grantd.v1.WriteResult
+	54, // 63: grantd.v1.PermissionService.Revoke:output_type -> grantd.v1.WriteResult
+	54, // 64: grantd.v1.PermissionService.RevokeSubject:output_type -> grantd.v1.WriteResult
+	54, // 65: grantd.v1.PermissionService.RecordImport:output_type -> grantd.v1.WriteResult
+	55, // 66: grantd.v1.PermissionService.BatchWrite:output_type -> grantd.v1.BatchWriteResponse
+	56, // 67: grantd.v1.PermissionService.Check:output_type -> grantd.v1.CheckResponse
+	57, // 68: grantd.v1.PermissionService.BatchCheck:output_type -> grantd.v1.BatchCheckResponse
+	58, // 69: grantd.v1.PermissionService.CheckStream:output_type -> grantd.v1.CheckStreamResponse
+	59, // 70: grantd.v1.PermissionService.Explain:output_type -> grantd.v1.ExplainResponse
+	60, // 71: grantd.v1.PermissionService.GetGrant:output_type -> grantd.v1.GetGrantResponse
+	61, // 72: grantd.v1.PermissionService.ListGrants:output_type -> grantd.v1.ListGrantsResponse
+	62, // 73: grantd.v1.PermissionService.ListSubjects:output_type -> grantd.v1.ListSubjectsResponse
+	63, // 74: grantd.v1.PermissionService.ListResources:output_type -> grantd.v1.ListResourcesResponse
+	64, // 75: grantd.v1.PermissionService.ListActions:output_type -> grantd.v1.ListActionsResponse
+	54, // 76: grantd.v1.GroupService.CreateGroup:output_type -> grantd.v1.WriteResult
+	54, // 77: grantd.v1.GroupService.DeleteGroup:output_type -> grantd.v1.WriteResult
+	54, // 78: grantd.v1.GroupService.AddGroupAdmin:output_type -> grantd.v1.WriteResult
+	54, // 79: grantd.v1.GroupService.RemoveGroupAdmin:output_type -> grantd.v1.WriteResult
+	54, // 80: grantd.v1.GroupService.AddMember:output_type -> grantd.v1.WriteResult
+	54, // 81: grantd.v1.GroupService.RemoveMember:output_type -> grantd.v1.WriteResult
+	65, // 82: grantd.v1.GroupService.ListGroups:output_type -> grantd.v1.ListGroupsResponse
+	66, // 83: grantd.v1.GroupService.ListMemberships:output_type -> grantd.v1.ListMembershipsResponse
+	54, // 84: grantd.v1.GroupService.PutActionSet:output_type -> grantd.v1.WriteResult
+	54, // 85: grantd.v1.GroupService.RemoveActions:output_type -> grantd.v1.WriteResult
+	54, // 86: grantd.v1.GroupService.DeleteActionSet:output_type -> grantd.v1.WriteResult
+	67, // 87: grantd.v1.GroupService.ListActionSets:output_type -> grantd.v1.ListActionSetsResponse
+	54, // 88: grantd.v1.GroupService.PutDirectoryEntry:output_type -> grantd.v1.WriteResult
+	54, // 89: grantd.v1.GroupService.DeleteDirectoryEntry:output_type -> grantd.v1.WriteResult
+	54, // 90: grantd.v1.GroupService.Deprovision:output_type -> grantd.v1.WriteResult
+	54, // 91: grantd.v1.GroupService.AddDirectoryMember:output_type -> grantd.v1.WriteResult
+	54, // 92: grantd.v1.GroupService.RemoveDirectoryMember:output_type -> grantd.v1.WriteResult
+	68, // 93: grantd.v1.GroupService.ListDirectoryEntries:output_type -> grantd.v1.ListDirectoryEntriesResponse
+	54, // 94: grantd.v1.AdminService.AddRole:output_type -> grantd.v1.WriteResult
+	54, // 95: grantd.v1.AdminService.RemoveRole:output_type -> grantd.v1.WriteResult
+	69, // 96: grantd.v1.AdminService.ListRoles:output_type -> grantd.v1.ListRolesResponse
+	54, // 97: grantd.v1.AdminService.SetQuota:output_type -> grantd.v1.WriteResult
+	70, // 98: grantd.v1.AdminService.ListQuotas:output_type -> grantd.v1.ListQuotasResponse
+	54, // 99: grantd.v1.AdminService.RevokeCertificate:output_type -> grantd.v1.WriteResult
+	54, // 100: grantd.v1.AdminService.RevokeToken:output_type -> grantd.v1.WriteResult
+	71, // 101: grantd.v1.AdminService.ListRevokedCertificates:output_type -> grantd.v1.ListRevokedCertificatesResponse
+	54, // 102: grantd.v1.AdminService.RetireAuthority:output_type -> grantd.v1.WriteResult
+	54, // 103: grantd.v1.AdminService.RecordAuthorityScopes:output_type -> grantd.v1.WriteResult
+	54, // 104: grantd.v1.AdminService.SuspendSubject:output_type -> grantd.v1.WriteResult
+	54, // 105: grantd.v1.AdminService.ReinstateSubject:output_type -> grantd.v1.WriteResult
+	72, // 106: grantd.v1.AdminService.ListSuspendedSubjects:output_type -> grantd.v1.ListSuspendedSubjectsResponse
+	54, // 107: grantd.v1.AdminService.LinkSubject:output_type -> grantd.v1.WriteResult
+	54, // 108: grantd.v1.AdminService.UnlinkSubject:output_type -> grantd.v1.WriteResult
+	54, // 109: grantd.v1.AdminService.ConfirmPerson:output_type -> grantd.v1.WriteResult
+	73, // 110: grantd.v1.AdminService.ListPeople:output_type -> grantd.v1.ListPeopleResponse
+	74, // 111: grantd.v1.AdminService.GetStatus:output_type -> grantd.v1.GetStatusResponse
+	54, // 112: grantd.v1.AdminService.PutNode:output_type -> grantd.v1.WriteResult
+	54, // 113: grantd.v1.AdminService.RemoveNode:output_type -> grantd.v1.WriteResult
+	54, // 114: grantd.v1.AdminService.ReportNodeKeys:output_type -> grantd.v1.WriteResult
+	75, // 115: grantd.v1.AdminService.AcceptDataLoss:output_type -> grantd.v1.AcceptDataLossResponse
+	76, // 116: grantd.v1.AdminService.ConfirmDisks:output_type -> grantd.v1.ConfirmDisksResponse
+	77, // 117: grantd.v1.AdminService.StageNode:output_type -> grantd.v1.StageNodeResponse
+	54, // 118: grantd.v1.AdminService.AcceptGrants:output_type -> grantd.v1.WriteResult
+	54, // 119: grantd.v1.AdminService.AcceptTime:output_type -> grantd.v1.WriteResult
+	60, // [60:120] is the sub-list for method output_type
+	0,  // [0:60] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name

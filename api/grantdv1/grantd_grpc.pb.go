@@ -1538,6 +1538,7 @@ const (
 	AdminService_GetStatus_FullMethodName               = "/grantd.v1.AdminService/GetStatus"
 	AdminService_PutNode_FullMethodName                 = "/grantd.v1.AdminService/PutNode"
 	AdminService_RemoveNode_FullMethodName              = "/grantd.v1.AdminService/RemoveNode"
+	AdminService_ReportNodeKeys_FullMethodName          = "/grantd.v1.AdminService/ReportNodeKeys"
 	AdminService_AcceptDataLoss_FullMethodName          = "/grantd.v1.AdminService/AcceptDataLoss"
 	AdminService_ConfirmDisks_FullMethodName            = "/grantd.v1.AdminService/ConfirmDisks"
 	AdminService_StageNode_FullMethodName               = "/grantd.v1.AdminService/StageNode"
@@ -1592,6 +1593,8 @@ type AdminServiceClient interface {
 	PutNode(ctx context.Context, in *PutNodeRequest, opts ...grpc.CallOption) (*WriteResult, error)
 	// Removes a check replica.
 	RemoveNode(ctx context.Context, in *RemoveNodeRequest, opts ...grpc.CallOption) (*WriteResult, error)
+	// Each node calls this by itself when its server certificate or its CA file changes.
+	ReportNodeKeys(ctx context.Context, in *ReportNodeKeysRequest, opts ...grpc.CallOption) (*WriteResult, error)
 	// Lets a cold start proceed although three or more disks are old, empty or unverified. The caller's
 	// certificate must have the replica's recovery_subject, or be the one that a restore named.
 	// It is then the only credential that the cluster accepts, as an admin, until AcceptGrants.
@@ -1817,6 +1820,16 @@ func (c *adminServiceClient) RemoveNode(ctx context.Context, in *RemoveNodeReque
 	return out, nil
 }
 
+func (c *adminServiceClient) ReportNodeKeys(ctx context.Context, in *ReportNodeKeysRequest, opts ...grpc.CallOption) (*WriteResult, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(WriteResult)
+	err := c.cc.Invoke(ctx, AdminService_ReportNodeKeys_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *adminServiceClient) AcceptDataLoss(ctx context.Context, in *AcceptDataLossRequest, opts ...grpc.CallOption) (*AcceptDataLossResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(AcceptDataLossResponse)
@@ -1914,6 +1927,8 @@ type AdminServiceServer interface {
 	PutNode(context.Context, *PutNodeRequest) (*WriteResult, error)
 	// Removes a check replica.
 	RemoveNode(context.Context, *RemoveNodeRequest) (*WriteResult, error)
+	// Each node calls this by itself when its server certificate or its CA file changes.
+	ReportNodeKeys(context.Context, *ReportNodeKeysRequest) (*WriteResult, error)
 	// Lets a cold start proceed although three or more disks are old, empty or unverified. The caller's
 	// certificate must have the replica's recovery_subject, or be the one that a restore named.
 	// It is then the only credential that the cluster accepts, as an admin, until AcceptGrants.
@@ -1998,6 +2013,9 @@ func (UnimplementedAdminServiceServer) PutNode(context.Context, *PutNodeRequest)
 }
 func (UnimplementedAdminServiceServer) RemoveNode(context.Context, *RemoveNodeRequest) (*WriteResult, error) {
 	return nil, status.Error(codes.Unimplemented, "method RemoveNode not implemented")
+}
+func (UnimplementedAdminServiceServer) ReportNodeKeys(context.Context, *ReportNodeKeysRequest) (*WriteResult, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReportNodeKeys not implemented")
 }
 func (UnimplementedAdminServiceServer) AcceptDataLoss(context.Context, *AcceptDataLossRequest) (*AcceptDataLossResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method AcceptDataLoss not implemented")
@@ -2395,6 +2413,24 @@ func _AdminService_RemoveNode_Handler(srv interface{}, ctx context.Context, dec 
 	return interceptor(ctx, in, info, handler)
 }
 
+func _AdminService_ReportNodeKeys_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReportNodeKeysRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServiceServer).ReportNodeKeys(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: AdminService_ReportNodeKeys_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServiceServer).ReportNodeKeys(ctx, req.(*ReportNodeKeysRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _AdminService_AcceptDataLoss_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(AcceptDataLossRequest)
 	if err := dec(in); err != nil {
@@ -2571,6 +2607,10 @@ var AdminService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RemoveNode",
 			Handler:    _AdminService_RemoveNode_Handler,
+		},
+		{
+			MethodName: "ReportNodeKeys",
+			Handler:    _AdminService_ReportNodeKeys_Handler,
 		},
 		{
 			MethodName: "AcceptDataLoss",

@@ -1073,8 +1073,10 @@ type RetireAuthorityRequest struct {
 	// The SHA-256 of the authority's DER SubjectPublicKeyInfo, in hexadecimal.
 	KeyFingerprint string `protobuf:"bytes,2,opt,name=key_fingerprint,json=keyFingerprint,proto3" json:"key_fingerprint,omitempty"`
 	Reason         string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Makes clients refuse the authority's server certificates too. It needs cluster format 5.
+	ServerKeys    *ServerKeyChange `protobuf:"bytes,4,opt,name=server_keys,json=serverKeys,proto3" json:"server_keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RetireAuthorityRequest) Reset() {
@@ -1126,6 +1128,13 @@ func (x *RetireAuthorityRequest) GetReason() string {
 		return x.Reason
 	}
 	return ""
+}
+
+func (x *RetireAuthorityRequest) GetServerKeys() *ServerKeyChange {
+	if x != nil {
+		return x.ServerKeys
+	}
+	return nil
 }
 
 type AcceptGrantsRequest struct {
@@ -1328,6 +1337,7 @@ type Write struct {
 	//	*Write_AcceptGrants
 	//	*Write_PutNode
 	//	*Write_RemoveNode
+	//	*Write_ReportNodeKeys
 	//	*Write_SuspendSubject
 	//	*Write_ReinstateSubject
 	//	*Write_CreateEntitlement
@@ -1490,6 +1500,15 @@ func (x *Write) GetRemoveNode() *RemoveNodeRequest {
 	if x != nil {
 		if x, ok := x.Operation.(*Write_RemoveNode); ok {
 			return x.RemoveNode
+		}
+	}
+	return nil
+}
+
+func (x *Write) GetReportNodeKeys() *ReportNodeKeysRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*Write_ReportNodeKeys); ok {
+			return x.ReportNodeKeys
 		}
 	}
 	return nil
@@ -1854,6 +1873,10 @@ type Write_RemoveNode struct {
 	RemoveNode *RemoveNodeRequest `protobuf:"bytes,10,opt,name=remove_node,json=removeNode,proto3,oneof"`
 }
 
+type Write_ReportNodeKeys struct {
+	ReportNodeKeys *ReportNodeKeysRequest `protobuf:"bytes,67,opt,name=report_node_keys,json=reportNodeKeys,proto3,oneof"`
+}
+
 type Write_SuspendSubject struct {
 	SuspendSubject *SuspensionRequest `protobuf:"bytes,11,opt,name=suspend_subject,json=suspendSubject,proto3,oneof"`
 }
@@ -2013,6 +2036,8 @@ func (*Write_AcceptGrants) isWrite_Operation() {}
 func (*Write_PutNode) isWrite_Operation() {}
 
 func (*Write_RemoveNode) isWrite_Operation() {}
+
+func (*Write_ReportNodeKeys) isWrite_Operation() {}
 
 func (*Write_SuspendSubject) isWrite_Operation() {}
 
@@ -2672,11 +2697,13 @@ const file_grantd_v1_write_proto_rawDesc = "" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12#\n" +
 	"\rserial_number\x18\x02 \x01(\tR\fserialNumber\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x124\n" +
-	"\x16issuer_key_fingerprint\x18\x04 \x01(\tR\x14issuerKeyFingerprint\"|\n" +
+	"\x16issuer_key_fingerprint\x18\x04 \x01(\tR\x14issuerKeyFingerprint\"\xb9\x01\n" +
 	"\x16RetireAuthorityRequest\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12'\n" +
 	"\x0fkey_fingerprint\x18\x02 \x01(\tR\x0ekeyFingerprint\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"\x83\x01\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\x12;\n" +
+	"\vserver_keys\x18\x04 \x01(\v2\x1a.grantd.v1.ServerKeyChangeR\n" +
+	"serverKeys\"\x83\x01\n" +
 	"\x13AcceptGrantsRequest\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x121\n" +
@@ -2700,7 +2727,7 @@ const file_grantd_v1_write_proto_rawDesc = "" +
 	"\x05Audit\x12\x15\n" +
 	"\x11AUDIT_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aROUTINE\x10\x01\x12\f\n" +
-	"\bSECURITY\x10\x02\"\xe8\x1d\n" +
+	"\bSECURITY\x10\x02\"\xc2\x1e\n" +
 	"\x05Write\x12;\n" +
 	"\x05grant\x18\x01 \x01(\v2\x17.grantd.v1.GrantRequestB\n" +
 	"\xa2\x9f\x19\x06\b\x01\x10\x01\x18\x01H\x00R\x05grant\x12D\n" +
@@ -2724,7 +2751,9 @@ const file_grantd_v1_write_proto_rawDesc = "" +
 	"\vremove_node\x18\n" +
 	" \x01(\v2\x1c.grantd.v1.RemoveNodeRequestB\n" +
 	"\xa2\x9f\x19\x06\b\x03\x10\x02\x18\x01H\x00R\n" +
-	"removeNode\x12S\n" +
+	"removeNode\x12X\n" +
+	"\x10report_node_keys\x18C \x01(\v2 .grantd.v1.ReportNodeKeysRequestB\n" +
+	"\xa2\x9f\x19\x06\b\x03\x10\x02\x18\x05H\x00R\x0ereportNodeKeys\x12S\n" +
 	"\x0fsuspend_subject\x18\v \x01(\v2\x1c.grantd.v1.SuspensionRequestB\n" +
 	"\xa2\x9f\x19\x06\b\x02\x10\x02\x18\x01H\x00R\x0esuspendSubject\x12W\n" +
 	"\x11reinstate_subject\x18\f \x01(\v2\x1c.grantd.v1.SuspensionRequestB\n" +
@@ -2882,33 +2911,35 @@ var file_grantd_v1_write_proto_goTypes = []any{
 	(*ImportOptions)(nil),                // 27: grantd.v1.ImportOptions
 	(*RemoveMemberRequest)(nil),          // 28: grantd.v1.RemoveMemberRequest
 	(*AddMemberRequest)(nil),             // 29: grantd.v1.AddMemberRequest
-	(*PutNodeRequest)(nil),               // 30: grantd.v1.PutNodeRequest
-	(*RemoveNodeRequest)(nil),            // 31: grantd.v1.RemoveNodeRequest
-	(*CreateEntitlementRequest)(nil),     // 32: grantd.v1.CreateEntitlementRequest
-	(*RevokeEntitlementRequest)(nil),     // 33: grantd.v1.RevokeEntitlementRequest
-	(*RequestAccessRequest)(nil),         // 34: grantd.v1.RequestAccessRequest
-	(*ReviewRequest)(nil),                // 35: grantd.v1.ReviewRequest
-	(*CreateGroupRequest)(nil),           // 36: grantd.v1.CreateGroupRequest
-	(*DeleteGroupRequest)(nil),           // 37: grantd.v1.DeleteGroupRequest
-	(*GroupAdminRequest)(nil),            // 38: grantd.v1.GroupAdminRequest
-	(*ActionSetRequest)(nil),             // 39: grantd.v1.ActionSetRequest
-	(*DeleteActionSetRequest)(nil),       // 40: grantd.v1.DeleteActionSetRequest
-	(*SetQuotaRequest)(nil),              // 41: grantd.v1.SetQuotaRequest
-	(*UpdateEntitlementRequest)(nil),     // 42: grantd.v1.UpdateEntitlementRequest
-	(*RecordNotificationRequest)(nil),    // 43: grantd.v1.RecordNotificationRequest
-	(*PutDirectoryEntryRequest)(nil),     // 44: grantd.v1.PutDirectoryEntryRequest
-	(*DeleteDirectoryEntryRequest)(nil),  // 45: grantd.v1.DeleteDirectoryEntryRequest
-	(*DeprovisionRequest)(nil),           // 46: grantd.v1.DeprovisionRequest
-	(*DirectoryMemberRequest)(nil),       // 47: grantd.v1.DirectoryMemberRequest
-	(*LinkSubjectRequest)(nil),           // 48: grantd.v1.LinkSubjectRequest
-	(*UnlinkSubjectRequest)(nil),         // 49: grantd.v1.UnlinkSubjectRequest
-	(*ConfirmPersonRequest)(nil),         // 50: grantd.v1.ConfirmPersonRequest
-	(*Grant)(nil),                        // 51: grantd.v1.Grant
-	(*Error)(nil),                        // 52: grantd.v1.Error
-	(*Entitlement)(nil),                  // 53: grantd.v1.Entitlement
-	(*AccessRequest)(nil),                // 54: grantd.v1.AccessRequest
-	(*Membership)(nil),                   // 55: grantd.v1.Membership
-	(*descriptorpb.FieldOptions)(nil),    // 56: google.protobuf.FieldOptions
+	(*ServerKeyChange)(nil),              // 30: grantd.v1.ServerKeyChange
+	(*PutNodeRequest)(nil),               // 31: grantd.v1.PutNodeRequest
+	(*RemoveNodeRequest)(nil),            // 32: grantd.v1.RemoveNodeRequest
+	(*ReportNodeKeysRequest)(nil),        // 33: grantd.v1.ReportNodeKeysRequest
+	(*CreateEntitlementRequest)(nil),     // 34: grantd.v1.CreateEntitlementRequest
+	(*RevokeEntitlementRequest)(nil),     // 35: grantd.v1.RevokeEntitlementRequest
+	(*RequestAccessRequest)(nil),         // 36: grantd.v1.RequestAccessRequest
+	(*ReviewRequest)(nil),                // 37: grantd.v1.ReviewRequest
+	(*CreateGroupRequest)(nil),           // 38: grantd.v1.CreateGroupRequest
+	(*DeleteGroupRequest)(nil),           // 39: grantd.v1.DeleteGroupRequest
+	(*GroupAdminRequest)(nil),            // 40: grantd.v1.GroupAdminRequest
+	(*ActionSetRequest)(nil),             // 41: grantd.v1.ActionSetRequest
+	(*DeleteActionSetRequest)(nil),       // 42: grantd.v1.DeleteActionSetRequest
+	(*SetQuotaRequest)(nil),              // 43: grantd.v1.SetQuotaRequest
+	(*UpdateEntitlementRequest)(nil),     // 44: grantd.v1.UpdateEntitlementRequest
+	(*RecordNotificationRequest)(nil),    // 45: grantd.v1.RecordNotificationRequest
+	(*PutDirectoryEntryRequest)(nil),     // 46: grantd.v1.PutDirectoryEntryRequest
+	(*DeleteDirectoryEntryRequest)(nil),  // 47: grantd.v1.DeleteDirectoryEntryRequest
+	(*DeprovisionRequest)(nil),           // 48: grantd.v1.DeprovisionRequest
+	(*DirectoryMemberRequest)(nil),       // 49: grantd.v1.DirectoryMemberRequest
+	(*LinkSubjectRequest)(nil),           // 50: grantd.v1.LinkSubjectRequest
+	(*UnlinkSubjectRequest)(nil),         // 51: grantd.v1.UnlinkSubjectRequest
+	(*ConfirmPersonRequest)(nil),         // 52: grantd.v1.ConfirmPersonRequest
+	(*Grant)(nil),                        // 53: grantd.v1.Grant
+	(*Error)(nil),                        // 54: grantd.v1.Error
+	(*Entitlement)(nil),                  // 55: grantd.v1.Entitlement
+	(*AccessRequest)(nil),                // 56: grantd.v1.AccessRequest
+	(*Membership)(nil),                   // 57: grantd.v1.Membership
+	(*descriptorpb.FieldOptions)(nil),    // 58: google.protobuf.FieldOptions
 }
 var file_grantd_v1_write_proto_depIdxs = []int32{
 	25, // 0: grantd.v1.GrantRequest.ttl:type_name -> google.protobuf.Duration
@@ -2928,71 +2959,73 @@ var file_grantd_v1_write_proto_depIdxs = []int32{
 	25, // 14: grantd.v1.AuditRetention.max_age:type_name -> google.protobuf.Duration
 	25, // 15: grantd.v1.AuditRetention.security_max_age:type_name -> google.protobuf.Duration
 	10, // 16: grantd.v1.SetAuditRetentionRequest.retention:type_name -> grantd.v1.AuditRetention
-	26, // 17: grantd.v1.AcceptTimeRequest.time:type_name -> google.protobuf.Timestamp
-	0,  // 18: grantd.v1.WriteDeclaration.class:type_name -> grantd.v1.WriteDeclaration.Class
-	1,  // 19: grantd.v1.WriteDeclaration.audit:type_name -> grantd.v1.WriteDeclaration.Audit
-	2,  // 20: grantd.v1.Write.grant:type_name -> grantd.v1.GrantRequest
-	3,  // 21: grantd.v1.Write.delegate:type_name -> grantd.v1.DelegateRequest
-	6,  // 22: grantd.v1.Write.revoke:type_name -> grantd.v1.RevokeRequest
-	7,  // 23: grantd.v1.Write.revoke_subject:type_name -> grantd.v1.RevokeSubjectRequest
-	8,  // 24: grantd.v1.Write.add_role:type_name -> grantd.v1.RoleRequest
-	8,  // 25: grantd.v1.Write.remove_role:type_name -> grantd.v1.RoleRequest
-	12, // 26: grantd.v1.Write.revoke_certificate:type_name -> grantd.v1.RevokeCertificateRequest
-	14, // 27: grantd.v1.Write.accept_grants:type_name -> grantd.v1.AcceptGrantsRequest
-	30, // 28: grantd.v1.Write.put_node:type_name -> grantd.v1.PutNodeRequest
-	31, // 29: grantd.v1.Write.remove_node:type_name -> grantd.v1.RemoveNodeRequest
-	9,  // 30: grantd.v1.Write.suspend_subject:type_name -> grantd.v1.SuspensionRequest
-	9,  // 31: grantd.v1.Write.reinstate_subject:type_name -> grantd.v1.SuspensionRequest
-	32, // 32: grantd.v1.Write.create_entitlement:type_name -> grantd.v1.CreateEntitlementRequest
-	33, // 33: grantd.v1.Write.revoke_entitlement:type_name -> grantd.v1.RevokeEntitlementRequest
-	34, // 34: grantd.v1.Write.request_access:type_name -> grantd.v1.RequestAccessRequest
-	35, // 35: grantd.v1.Write.approve_request:type_name -> grantd.v1.ReviewRequest
-	35, // 36: grantd.v1.Write.deny_request:type_name -> grantd.v1.ReviewRequest
-	35, // 37: grantd.v1.Write.cancel_request:type_name -> grantd.v1.ReviewRequest
-	11, // 38: grantd.v1.Write.set_audit_retention:type_name -> grantd.v1.SetAuditRetentionRequest
-	15, // 39: grantd.v1.Write.accept_time:type_name -> grantd.v1.AcceptTimeRequest
-	13, // 40: grantd.v1.Write.retire_authority:type_name -> grantd.v1.RetireAuthorityRequest
-	4,  // 41: grantd.v1.Write.renew:type_name -> grantd.v1.RenewRequest
-	36, // 42: grantd.v1.Write.create_group:type_name -> grantd.v1.CreateGroupRequest
-	37, // 43: grantd.v1.Write.delete_group:type_name -> grantd.v1.DeleteGroupRequest
-	38, // 44: grantd.v1.Write.add_group_admin:type_name -> grantd.v1.GroupAdminRequest
-	38, // 45: grantd.v1.Write.remove_group_admin:type_name -> grantd.v1.GroupAdminRequest
-	29, // 46: grantd.v1.Write.add_member:type_name -> grantd.v1.AddMemberRequest
-	28, // 47: grantd.v1.Write.remove_member:type_name -> grantd.v1.RemoveMemberRequest
-	39, // 48: grantd.v1.Write.put_action_set:type_name -> grantd.v1.ActionSetRequest
-	39, // 49: grantd.v1.Write.remove_actions:type_name -> grantd.v1.ActionSetRequest
-	40, // 50: grantd.v1.Write.delete_action_set:type_name -> grantd.v1.DeleteActionSetRequest
-	41, // 51: grantd.v1.Write.set_quota:type_name -> grantd.v1.SetQuotaRequest
-	42, // 52: grantd.v1.Write.update_entitlement:type_name -> grantd.v1.UpdateEntitlementRequest
-	43, // 53: grantd.v1.Write.record_notification:type_name -> grantd.v1.RecordNotificationRequest
-	44, // 54: grantd.v1.Write.put_directory_entry:type_name -> grantd.v1.PutDirectoryEntryRequest
-	45, // 55: grantd.v1.Write.delete_directory_entry:type_name -> grantd.v1.DeleteDirectoryEntryRequest
-	46, // 56: grantd.v1.Write.deprovision:type_name -> grantd.v1.DeprovisionRequest
-	47, // 57: grantd.v1.Write.add_directory_member:type_name -> grantd.v1.DirectoryMemberRequest
-	47, // 58: grantd.v1.Write.remove_directory_member:type_name -> grantd.v1.DirectoryMemberRequest
-	48, // 59: grantd.v1.Write.link_subject:type_name -> grantd.v1.LinkSubjectRequest
-	49, // 60: grantd.v1.Write.unlink_subject:type_name -> grantd.v1.UnlinkSubjectRequest
-	50, // 61: grantd.v1.Write.confirm_person:type_name -> grantd.v1.ConfirmPersonRequest
-	22, // 62: grantd.v1.Write.revoke_token:type_name -> grantd.v1.RevokeTokenRequest
-	23, // 63: grantd.v1.Write.record_authority_scopes:type_name -> grantd.v1.RecordAuthorityScopesRequest
-	5,  // 64: grantd.v1.Write.record_import:type_name -> grantd.v1.RecordImportRequest
-	51, // 65: grantd.v1.WriteResult.grant:type_name -> grantd.v1.Grant
-	26, // 66: grantd.v1.WriteResult.time_floor:type_name -> google.protobuf.Timestamp
-	52, // 67: grantd.v1.WriteResult.error:type_name -> grantd.v1.Error
-	53, // 68: grantd.v1.WriteResult.entitlement:type_name -> grantd.v1.Entitlement
-	54, // 69: grantd.v1.WriteResult.request:type_name -> grantd.v1.AccessRequest
-	19, // 70: grantd.v1.WriteResult.removal:type_name -> grantd.v1.Removal
-	55, // 71: grantd.v1.WriteResult.membership:type_name -> grantd.v1.Membership
-	17, // 72: grantd.v1.BatchWriteRequest.writes:type_name -> grantd.v1.Write
-	18, // 73: grantd.v1.BatchWriteResponse.results:type_name -> grantd.v1.WriteResult
-	24, // 74: grantd.v1.RecordAuthorityScopesRequest.scopes:type_name -> grantd.v1.AuthorityScope
-	56, // 75: grantd.v1.declaration:extendee -> google.protobuf.FieldOptions
-	16, // 76: grantd.v1.declaration:type_name -> grantd.v1.WriteDeclaration
-	77, // [77:77] is the sub-list for method output_type
-	77, // [77:77] is the sub-list for method input_type
-	76, // [76:77] is the sub-list for extension type_name
-	75, // [75:76] is the sub-list for extension extendee
-	0,  // [0:75] is the sub-list for field type_name
+	30, // 17: grantd.v1.RetireAuthorityRequest.server_keys:type_name -> grantd.v1.ServerKeyChange
+	26, // 18: grantd.v1.AcceptTimeRequest.time:type_name -> google.protobuf.Timestamp
+	0,  // 19: grantd.v1.WriteDeclaration.class:type_name -> grantd.v1.WriteDeclaration.Class
+	1,  // 20: grantd.v1.WriteDeclaration.audit:type_name -> grantd.v1.WriteDeclaration.Audit
+	2,  // 21: grantd.v1.Write.grant:type_name -> grantd.v1.GrantRequest
+	3,  // 22: grantd.v1.Write.delegate:type_name -> grantd.v1.DelegateRequest
+	6,  // 23: grantd.v1.Write.revoke:type_name -> grantd.v1.RevokeRequest
+	7,  // 24: grantd.v1.Write.revoke_subject:type_name -> grantd.v1.RevokeSubjectRequest
+	8,  // 25: grantd.v1.Write.add_role:type_name -> grantd.v1.RoleRequest
+	8,  // 26: grantd.v1.Write.remove_role:type_name -> grantd.v1.RoleRequest
+	12, // 27: grantd.v1.Write.revoke_certificate:type_name -> grantd.v1.RevokeCertificateRequest
+	14, // 28: grantd.v1.Write.accept_grants:type_name -> grantd.v1.AcceptGrantsRequest
+	31, // 29: grantd.v1.Write.put_node:type_name -> grantd.v1.PutNodeRequest
+	32, // 30: grantd.v1.Write.remove_node:type_name -> grantd.v1.RemoveNodeRequest
+	33, // 31: grantd.v1.Write.report_node_keys:type_name -> grantd.v1.ReportNodeKeysRequest
+	9,  // 32: grantd.v1.Write.suspend_subject:type_name -> grantd.v1.SuspensionRequest
+	9,  // 33: grantd.v1.Write.reinstate_subject:type_name -> grantd.v1.SuspensionRequest
+	34, // 34: grantd.v1.Write.create_entitlement:type_name -> grantd.v1.CreateEntitlementRequest
+	35, // 35: grantd.v1.Write.revoke_entitlement:type_name -> grantd.v1.RevokeEntitlementRequest
+	36, // 36: grantd.v1.Write.request_access:type_name -> grantd.v1.RequestAccessRequest
+	37, // 37: grantd.v1.Write.approve_request:type_name -> grantd.v1.ReviewRequest
+	37, // 38: grantd.v1.Write.deny_request:type_name -> grantd.v1.ReviewRequest
+	37, // 39: grantd.v1.Write.cancel_request:type_name -> grantd.v1.ReviewRequest
+	11, // 40: grantd.v1.Write.set_audit_retention:type_name -> grantd.v1.SetAuditRetentionRequest
+	15, // 41: grantd.v1.Write.accept_time:type_name -> grantd.v1.AcceptTimeRequest
+	13, // 42: grantd.v1.Write.retire_authority:type_name -> grantd.v1.RetireAuthorityRequest
+	4,  // 43: grantd.v1.Write.renew:type_name -> grantd.v1.RenewRequest
+	38, // 44: grantd.v1.Write.create_group:type_name -> grantd.v1.CreateGroupRequest
+	39, // 45: grantd.v1.Write.delete_group:type_name -> grantd.v1.DeleteGroupRequest
+	40, // 46: grantd.v1.Write.add_group_admin:type_name -> grantd.v1.GroupAdminRequest
+	40, // 47: grantd.v1.Write.remove_group_admin:type_name -> grantd.v1.GroupAdminRequest
+	29, // 48: grantd.v1.Write.add_member:type_name -> grantd.v1.AddMemberRequest
+	28, // 49: grantd.v1.Write.remove_member:type_name -> grantd.v1.RemoveMemberRequest
+	41, // 50: grantd.v1.Write.put_action_set:type_name -> grantd.v1.ActionSetRequest
+	41, // 51: grantd.v1.Write.remove_actions:type_name -> grantd.v1.ActionSetRequest
+	42, // 52: grantd.v1.Write.delete_action_set:type_name -> grantd.v1.DeleteActionSetRequest
+	43, // 53: grantd.v1.Write.set_quota:type_name -> grantd.v1.SetQuotaRequest
+	44, // 54: grantd.v1.Write.update_entitlement:type_name -> grantd.v1.UpdateEntitlementRequest
+	45, // 55: grantd.v1.Write.record_notification:type_name -> grantd.v1.RecordNotificationRequest
+	46, // 56: grantd.v1.Write.put_directory_entry:type_name -> grantd.v1.PutDirectoryEntryRequest
+	47, // 57: grantd.v1.Write.delete_directory_entry:type_name -> grantd.v1.DeleteDirectoryEntryRequest
+	48, // 58: grantd.v1.Write.deprovision:type_name -> grantd.v1.DeprovisionRequest
+	49, // 59: grantd.v1.Write.add_directory_member:type_name -> grantd.v1.DirectoryMemberRequest
+	49, // 60: grantd.v1.Write.remove_directory_member:type_name -> grantd.v1.DirectoryMemberRequest
+	50, // 61: grantd.v1.Write.link_subject:type_name -> grantd.v1.LinkSubjectRequest
+	51, // 62: grantd.v1.Write.unlink_subject:type_name -> grantd.v1.UnlinkSubjectRequest
+	52, // 63: grantd.v1.Write.confirm_person:type_name -> grantd.v1.ConfirmPersonRequest
+	22, // 64: grantd.v1.Write.revoke_token:type_name -> grantd.v1.RevokeTokenRequest
+	23, // 65: grantd.v1.Write.record_authority_scopes:type_name -> grantd.v1.RecordAuthorityScopesRequest
+	5,  // 66: grantd.v1.Write.record_import:type_name -> grantd.v1.RecordImportRequest
+	53, // 67: grantd.v1.WriteResult.grant:type_name -> grantd.v1.Grant
+	26, // 68: grantd.v1.WriteResult.time_floor:type_name -> google.protobuf.Timestamp
+	54, // 69: grantd.v1.WriteResult.error:type_name -> grantd.v1.Error
+	55, // 70: grantd.v1.WriteResult.entitlement:type_name -> grantd.v1.Entitlement
+	56, // 71: grantd.v1.WriteResult.request:type_name -> grantd.v1.AccessRequest
+	19, // 72: grantd.v1.WriteResult.removal:type_name -> grantd.v1.Removal
+	57, // 73: grantd.v1.WriteResult.membership:type_name -> grantd.v1.Membership
+	17, // 74: grantd.v1.BatchWriteRequest.writes:type_name -> grantd.v1.Write
+	18, // 75: grantd.v1.BatchWriteResponse.results:type_name -> grantd.v1.WriteResult
+	24, // 76: grantd.v1.RecordAuthorityScopesRequest.scopes:type_name -> grantd.v1.AuthorityScope
+	58, // 77: grantd.v1.declaration:extendee -> google.protobuf.FieldOptions
+	16, // 78: grantd.v1.declaration:type_name -> grantd.v1.WriteDeclaration
+	79, // [79:79] is the sub-list for method output_type
+	79, // [79:79] is the sub-list for method input_type
+	78, // [78:79] is the sub-list for extension type_name
+	77, // [77:78] is the sub-list for extension extendee
+	0,  // [0:77] is the sub-list for field type_name
 }
 
 func init() { file_grantd_v1_write_proto_init() }
@@ -3018,6 +3051,7 @@ func file_grantd_v1_write_proto_init() {
 		(*Write_AcceptGrants)(nil),
 		(*Write_PutNode)(nil),
 		(*Write_RemoveNode)(nil),
+		(*Write_ReportNodeKeys)(nil),
 		(*Write_SuspendSubject)(nil),
 		(*Write_ReinstateSubject)(nil),
 		(*Write_CreateEntitlement)(nil),

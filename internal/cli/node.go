@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/ops/admin"
 )
 
@@ -31,7 +32,7 @@ func newNodeListCommand() *cobra.Command {
 			return err
 		}
 		return s.printResult(status, func(t *table) {
-			t.addRow("NODE", "SITE", "VOTER", "REACHABLE", "ROTATING", "PEER ADDRESS", "GRPC ADDRESS", "HTTP URL")
+			t.addRow("NODE", "SITE", "VOTER", "REACHABLE", "ROTATING", "PEER ADDRESS", "GRPC ADDRESS", "HTTP URL", "REPLACEMENT")
 			for _, nodeStatus := range status.GetNodes() {
 				node := nodeStatus.GetNode()
 				t.addRow(
@@ -43,10 +44,23 @@ func newNodeListCommand() *cobra.Command {
 					node.GetPeerAddress(),
 					node.GetGrpcAddress(),
 					node.GetHttpUrl(),
+					describeReplacement(nodeStatus),
 				)
 			}
 		})
 	})
+}
+
+// describeReplacement returns the state of a replacement that was made without a quorum and is not committed.
+func describeReplacement(status *pb.NodeStatus) string {
+	switch {
+	case status.GetStaged():
+		return "pending"
+	case status.GetRejectedNode() != nil:
+		return "rejected: " + status.GetRejectedNode().GetGrpcAddress()
+	default:
+		return ""
+	}
 }
 
 func newNodeRemoveCommand() *cobra.Command {
@@ -63,11 +77,12 @@ func newNodeRemoveCommand() *cobra.Command {
 func newNodeSyncCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "sync FILE...",
-		Short: "Write the cluster's current addresses and public keys into configuration files",
-		Long: `Write the cluster's current addresses and public keys into configuration files.
+		Short: "Write the cluster's trust record into configuration files",
+		Long: `Write the cluster's trust record into configuration files.
 
-A node with an empty or restored disk finds the cluster through the nodes in its
-config.json, and needs one other voter there to be current. No restart is needed.`,
+The record has the addresses and keys of the nodes, and the refused authorities.
+A node whose disk is empty, restored or behind finds the cluster through it, and
+refuses the replaced keys. A running node reads it within seconds.`,
 		Args: cobra.MinimumNArgs(1),
 	}
 	return newClientCommand(command, func(ctx context.Context, s *session) error {

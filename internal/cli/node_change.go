@@ -33,16 +33,16 @@ func newNodeChangeCommand(command *cobra.Command, run func(context.Context, *ses
 }
 
 func (p printer) printNodeResult(result *admin.NodeResult, instructions ...string) error {
-	return p.printResult(result.Write, func(t *table) {
+	addRows := func(t *table) {
 		for _, line := range slices.Concat(instructions, result.Notes) {
 			t.addRow(line)
 		}
-		if len(result.StagedOn) > 0 {
-			t.addRow(fmt.Sprintf("The cluster has no quorum, so %s hold the change in memory, and commit it once all five voters run.",
-				strings.Join(result.StagedOn, ", ")))
-		}
 		t.addField("Operation ID", result.OperationID)
-	})
+	}
+	if result.Write == nil {
+		return p.printValue(map[string]any{"pending": true, "held_by": result.StagedOn, "operation_id": result.OperationID}, addRows)
+	}
+	return p.printResult(result.Write, addRows)
 }
 
 func addHostFlag(command *cobra.Command) *string {
@@ -98,15 +98,13 @@ func newNodeReplaceCommand() *cobra.Command {
 		Short: "Give a node's name to a new machine, with new keys",
 		Long: `Give a node's name to a new machine, with new keys.
 
-The cluster refuses the old machine's keys at once. The new machine fetches the
-state by itself. Without --host it has the old address. If the outcome is
-unknown, repeat the command with the same --output and its --operation-id.
+The cluster refuses the old machine's keys at once, and the SDK its server key
+once it has fetched the change. The new machine gets the settings of the running
+nodes, and fetches the state by itself. Without --host it has the old address.
 
-It gets the settings of the running nodes. The command also works without a quorum,
-for up to two voters that are gone: the cluster commits them once all five run.
-
-Clients still trust the old machine's server certificate. If its keys were stolen,
-also run "grantd authority rotate".`,
+Without a quorum, the replacement of up to two voters that are gone stays pending
+until a leader commits it. To learn a pending or unknown outcome, repeat the
+command with the same --output and its --operation-id.`,
 		Example: "  grantd node replace b2 --host 10.0.2.9 --output b2 --directory prod",
 	}
 	address, outputDirectory := addHostFlag(command), addOutputFlag(command)
@@ -117,6 +115,13 @@ also run "grantd authority rotate".`,
 			return err
 		}
 		summary := fmt.Sprintf("Replaced %s. Copy %s to %s.", request.Name, *outputDirectory, result.Host)
+		if result.Write == nil {
+			return s.printNodeResult(result,
+				fmt.Sprintf("The replacement of %s is pending: the cluster has no quorum, so %s hold it in memory until a leader commits it.",
+					request.Name, strings.Join(result.StagedOn, ", ")),
+				fmt.Sprintf("Copy %s to %s.", *outputDirectory, result.Host), nodeStartInstructions,
+				"Once the cluster serves, repeat this command with --operation-id. It succeeds only if the replacement is committed.")
+		}
 		return s.printNodeResult(result, summary, nodeStartInstructions)
 	})
 }

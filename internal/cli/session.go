@@ -67,7 +67,12 @@ func (f *connectionFlags) openConfiguredSession(output printer, base client.Conf
 	if err != nil {
 		return nil, err
 	}
-	cluster, err := admin.OpenCluster(base, targets, deployment.Deployment(cmp.Or(f.directory, implicitDirectory)))
+	files := deployment.Deployment(cmp.Or(f.directory, implicitDirectory))
+	// A damaged template.json must not prevent a revocation. The commands that need the file report it.
+	if record, err := files.LoadTrustRecord(); err == nil {
+		base.Retirements = record.GetRetirements()
+	}
+	cluster, err := admin.OpenCluster(base, targets, files)
 	if err != nil {
 		return nil, err
 	}

@@ -116,8 +116,10 @@ type Config struct {
 	// After it, the API changes them.
 	Admins []string `json:"admins"`
 	Nodes  []Node   `json:"nodes"`
-	// NodesAsOf is the cluster's time floor when "node sync" wrote Nodes. They take precedence over those of an older disk.
+	// NodesAsOf is the cluster's time floor when "node sync" wrote Nodes. In cluster format 4, they override those of an older disk.
 	NodesAsOf time.Time `json:"nodes_as_of,omitzero"`
+	// TrustRecord is written by the node commands from cluster format 5. It overrides Nodes, and an older record on the disk.
+	TrustRecord *SavedTrustRecord `json:"trust_record,omitempty"`
 }
 
 // Node describes one machine of the cluster.

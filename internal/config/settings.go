@@ -15,8 +15,23 @@ type Settings map[string]string
 
 // nodeFieldNames identify a node and its files, or seed the cluster.
 var nodeFieldNames = []string{
-	"cluster_id", "node", "admins", "nodes", "nodes_as_of", "peer_listen", "grpc_listen", "http_listen", "peer_address_overrides",
-	"data_directory", "witness_socket", "witness_key_file", "peer_key_file", "ca_file", "server_cert_file", "server_key_file",
+	"cluster_id",
+	"node",
+	"admins",
+	"nodes",
+	"nodes_as_of",
+	"trust_record",
+	"peer_listen",
+	"grpc_listen",
+	"http_listen",
+	"peer_address_overrides",
+	"data_directory",
+	"witness_socket",
+	"witness_key_file",
+	"peer_key_file",
+	"ca_file",
+	"server_cert_file",
+	"server_key_file",
 }
 
 // machineSettingPrefixes start the settings that rightly differ between machines.

@@ -7,8 +7,8 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/pki"
-	"polaris.example/grantd/internal/protocol/membership"
 	"polaris.example/grantd/internal/protocol/recovery"
+	"polaris.example/grantd/internal/protocol/trustsync"
 )
 
 // describeAuthorities returns the same text for nodes that trust the same authorities with the same scopes.
@@ -64,7 +64,7 @@ func (s *diagnosisState) examineRecoveryScope(status *pb.GetStatusResponse) {
 		return
 	}
 	if missing := slices.DeleteFunc(
-		[]string{recovery.SubjectPrefix + "*", membership.StagingSubject},
+		[]string{recovery.SubjectPrefix + "*", trustsync.StagingSubject},
 		subjects.MatchesName,
 	); len(
 		missing,

@@ -102,6 +102,7 @@ func (s *diagnosisState) finishDiagnosis() Diagnosis {
 	s.examineResources()
 	s.examineAuditArchives()
 	s.examineSettings()
+	s.examineServerKeys()
 	s.examineFormat()
 	slices.SortStableFunc(s.Findings, func(a, b Finding) int { return cmp.Compare(a.Severity, b.Severity) })
 	return s.Diagnosis

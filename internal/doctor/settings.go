@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"polaris.example/grantd/internal/config"
+	"polaris.example/grantd/internal/model/trust"
 )
 
 // examineSettings names the nodes whose settings differ from those of most nodes of their version.
@@ -74,6 +75,21 @@ func (s *diagnosisState) examineStagedNodes() {
 					"The node was replaced without a quorum, and its new keys are not committed yet.",
 					"Run this command again. If the finding stays, repeat `grantd node replace`.")
 			}
+		}
+	}
+}
+
+// examineServerKeys finds the nodes that clients refuse, as after the restore of a machine with its earlier certificate.
+func (s *diagnosisState) examineServerKeys() {
+	for _, status := range s.statuses {
+		if trust.IsServerKeyRetired(status.GetTrustRecord(), status.GetServerKey()) {
+			s.AddFinding(
+				Warning,
+				"server_key_retired",
+				status.GetNode(),
+				"The key of the node's server certificate is retired, so the SDK refuses it.",
+				"Run `grantd node rotate NAME --keys tls`, and install its files.",
+			)
 		}
 	}
 }

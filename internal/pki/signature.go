@@ -1,28 +1,29 @@
 package pki
 
 import (
-	"crypto"
-	"crypto/ed25519"
-	"crypto/rand"
 	"crypto/x509"
 	"slices"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/base/signature"
+	"polaris.example/grantd/internal/model/trust"
 )
 
-// SignStatement signs statement, which must start with text that no DER structure starts with.
+// SignStatement is signature.Sign with the authority's key.
 func (a *Authority) SignStatement(statement []byte) ([]byte, error) {
-	hash := crypto.SHA256
-	if _, isEd25519 := a.Key.Public().(ed25519.PublicKey); isEd25519 {
-		hash = 0
-	}
-	return crypto.SignMessage(a.Key, rand.Reader, statement, hash)
+	return signature.Sign(a.Key, statement)
 }
 
-// VerifyStatement reports whether signature is the result of SignStatement by one of authorities.
-func VerifyStatement(authorities []*x509.Certificate, statement, signature []byte) bool {
-	algorithms := map[x509.PublicKeyAlgorithm]x509.SignatureAlgorithm{
-		x509.ECDSA: x509.ECDSAWithSHA256, x509.RSA: x509.SHA256WithRSA, x509.Ed25519: x509.PureEd25519,
-	}
+// VerifyStatement reports whether signed is the result of SignStatement by one of authorities.
+func VerifyStatement(authorities []*x509.Certificate, statement, signed []byte) bool {
 	return slices.ContainsFunc(authorities, func(authority *x509.Certificate) bool {
-		return authority.CheckSignature(algorithms[authority.PublicKeyAlgorithm], statement, signature) == nil
+		return signature.Verify(authority.PublicKey, statement, signed)
 	})
+}
+
+// SignRetirement makes clients refuse the authority's server certificates whose keys have keyFingerprints.
+func (a *Authority) SignRetirement(keyFingerprints ...[]byte) (retirement *pb.ServerKeyRetirement, err error) {
+	retirement = &pb.ServerKeyRetirement{KeyFingerprints: keyFingerprints, AuthorityPublicKey: a.Certificate.RawSubjectPublicKeyInfo}
+	retirement.Signature, err = a.SignStatement(trust.FormatRetirementStatement(retirement))
+	return retirement, err
 }

@@ -68,10 +68,6 @@ func (n *Node) completeDiskAction() {
 		n.enterPhase(phaseRecovering)
 	}
 	hasRaftID := n.disk.GetMetadata().RaftID != 0
-	// A cold start with data loss can lower the index, so a peer's node list must not outlive the recovery.
-	if hasRaftID {
-		n.peerNodeList = nodeList{}
-	}
 	if n.disk.GetMachine().GetSummary().Index > n.summary.Index {
 		n.driver.catchUpCount = 0
 	}

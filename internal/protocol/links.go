@@ -40,6 +40,7 @@ func (n *Node) observeLinkHeader(from string, envelope *wire.Envelope) bool {
 		header.Timebases = clock.Reading{Host: time.Duration(heartbeat.HostNanos), Counter: time.Duration(heartbeat.CounterNanos)}
 		header.HasUnexplainedStep = heartbeat.HasUnexplainedStep
 		n.clocks.tracker.ObserveReplacement(from, heartbeat.Baseline, now.Reading)
+		n.trust.observeHeartbeat(from, heartbeat)
 		if heartbeat.HasUnexplainedStep {
 			n.clocks.tracker.ObservePeerStep()
 		}
@@ -119,6 +120,7 @@ func (n *Node) sendLinkHeartbeats() {
 		body := &wire.Envelope_LinkHeartbeat{LinkHeartbeat: &wire.LinkHeartbeat{
 			HostNanos: int64(timebases.Host), CounterNanos: int64(timebases.Counter),
 			HasUnexplainedStep: n.links.HasUnexplainedStep(), Baseline: baseline,
+			TrustEpoch: n.trust.getVersion().Epoch, TrustGeneration: n.trust.getVersion().Generation,
 		}}
 		if n.member != nil {
 			body.LinkHeartbeat.SyncStates = n.member.syncLeases.ListStates(node)

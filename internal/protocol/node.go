@@ -35,6 +35,8 @@ type Config struct {
 	Admins []string
 	// NodesAsOf, if set, is the floor at which Nodes was the replicated list.
 	NodesAsOf time.Time
+	// TrustRecord, if set, is a committed record. It takes precedence over Nodes, and over an older record on the disk.
+	TrustRecord *pb.TrustRecord
 	// MayFreeze says that the host can stop both local timebases unnoticed.
 	// Only checks with a caller timebase then use leases, and only if canUseCallerClocks.
 	MayFreeze bool
@@ -101,11 +103,7 @@ type Node struct {
 	loadedIndex uint64
 	nodes       []*pb.Node
 	peers       peers.Table
-	// peerNodeList is the newest node list in a recovery status. nodes is the newer of it and the stored one.
-	peerNodeList nodeList
-	staging      staging
-	// syncedNodes is the newest in a recovery status, which includes this node's own.
-	syncedNodes *wire.SyncedNodes
+	trust       *trustDriver
 
 	phase phase
 	// stopping is true during a graceful stop, which can begin in any phase.
@@ -152,7 +150,7 @@ func NewNode(options NodeOptions) *Node {
 	n.Checker, n.views = check.NewChecker(options.Environment.ReadClocks)
 	n.parent.node = n
 	n.diskWork = localdisk.NewScheduler(n.disk, n.tick)
-	n.driver = newRecoveryDriver(n)
+	n.driver, n.trust = newRecoveryDriver(n), newTrustDriver(n)
 	n.links = newLinkTable(options)
 	n.clocks = newTimekeeper(options, n.links.Table)
 	n.adoptDiskState()
@@ -164,7 +162,7 @@ func NewNode(options NodeOptions) *Node {
 
 func (n *Node) setSummary(summary *tables.Summary) {
 	n.summary, n.clocks.floor = summary, summary.Floor
-	n.updateNodes()
+	n.trust.updateNodes()
 }
 
 // Tick advances every timer by TickInterval.
@@ -190,7 +188,7 @@ func (n *Node) Tick() {
 		// The results under a previous Raft ID are not ordered against the next one's released index.
 		n.forwarder.FailWrites()
 	}
-	n.commitStagedNode()
+	n.trust.advanceTimers()
 }
 
 // Submit starts the validated writes of one call, at most 65,536 of them.
@@ -242,11 +240,11 @@ func (n *Node) Receive(from string, envelope *wire.Envelope) {
 		}
 		if n.phase != phaseStarting {
 			status := n.driver.recovery.HandleProbe(n.driver.getRecoveryInput(), from, envelope.FromIncarnation, body.RecoveryProbe)
-			n.attachNodeList(status)
+			n.trust.completeStatus(status)
 			n.queueEnvelope(from, &wire.Envelope{Body: &wire.Envelope_RecoveryStatus{RecoveryStatus: status}})
 		}
 	case *wire.Envelope_RecoveryStatus:
-		n.observeNodeList(from, body.RecoveryStatus)
+		n.trust.observeStatus(from, body.RecoveryStatus)
 		n.driver.recovery.HandleStatus(from, body.RecoveryStatus)
 	default:
 		// Raft ignores the addressee of a message, so identities are fenced here.

@@ -32,8 +32,6 @@ type raftMember struct {
 	// accessHistory is as of AppliedIndex.
 	accessHistory *check.AccessHistory
 	releasedFloor check.ReleasedFloor
-	// hasCaughtUp ends the precedence of Config.Nodes, even if the floor stays before Config.NodesAsOf.
-	hasCaughtUp bool
 
 	leases     *exchange.Exchange
 	coverage   recovery.Coverage

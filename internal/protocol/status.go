@@ -65,20 +65,21 @@ func (n *Node) GetStatus() *pb.GetStatusResponse {
 		_, status.Leader = m.getLeader()
 		status.RaftId, status.ReleasedIndex = membership.FormatRaftID(m.RaftID), m.leases.GetReleasedIndex()
 	}
+	record := n.trust.records.GetRecord()
+	if record.GetGeneration() > 0 {
+		status.TrustRecord = record
+	}
 	for _, node := range n.nodes {
 		peer := n.peers.GetPeer(node.Name)
 		nodeStatus := &pb.NodeStatus{
 			Node:         node,
 			Reachable:    node.Name == n.config.Node || peer.IsReachable(n.tick),
 			AppliedIndex: peer.AppliedIndex,
-			Staged:       n.staging.isActive(node.Name),
 			HoldsLease:   n.member != nil && n.member.leases.IsHonoring(node.Name),
 
 			SupportedFormat: uint32(n.getSupportedFormat(node.Name)),
 		}
-		if nodeStatus.Staged {
-			nodeStatus.CommittedNode = membership.FindNode(n.summary.Nodes, node.Name)
-		}
+		n.trust.replacements.DescribeNode(record, nodeStatus)
 		isAsked := n.member != nil && node.Voter && node.Name != n.config.Node
 		nodeStatus.RepliesMissing = isAsked && nodeStatus.Reachable && !peer.HasRoundTrip(n.tick)
 		if interval, found := n.clocks.tracker.GetNodeInterval(node.Name, now); found {

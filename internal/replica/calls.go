@@ -146,3 +146,8 @@ func (r *Replica) StageNode(staged *wire.StagedNode) error {
 	}
 	return nil
 }
+
+// AdoptTrustRecord makes the replica use the committed record if it is the newest that the replica knows.
+func (r *Replica) AdoptTrustRecord(record *pb.TrustRecord) {
+	r.runEvent(func() { r.node.AdoptTrustRecord(record) })
+}

@@ -20,16 +20,6 @@ func (c *testClient) expectStatusToBeRefused() error {
 	return nil
 }
 
-func TestKnownIssueRestoredNodeServesItsStatusToARevokedCertificate(t *testing.T) {
-	f := newFixture(t)
-	current, revoked := &policyBackend{fakeBackend: f.backend}, requireValue(f.authority.IssueClient("user:admin", time.Hour))
-	current.policy.RevokeCertificate(revoked.Certificate.SerialNumber.Text(16))
-	testutil.RequireNoError(t, f.startServer(current).newClientWithChain(revoked).expectStatusToBeRefused())
-	f.stopServer()
-	f.backend.readiness.Store(apierror.New(apierror.Recovering, "the replica has not caught up"))
-	testutil.ExpectFailure(t, "got status 200", f.startServer(f.backend).newClientWithChain(revoked).expectStatusToBeRefused)
-}
-
 // No voter has measured the time for which all five were off.
 func TestKnownIssueRestartInAClockOutageRevivesAnExpiredCredential(t *testing.T) {
 	f := newFixture(t)

@@ -136,7 +136,7 @@ func (s *Server) Serve(ctx context.Context, grpcSockets, httpSockets net.Listene
 		}
 	})
 	if replica, isReplica := s.API.Backend.(*service.Backend); isReplica {
-		transports.Go(func() { replica.RecordAuthorityScopes(ctx) })
+		transports.Go(func() { replica.RecordTLSFiles(ctx) })
 	}
 	s.maintainCredentials(ctx, grpcListener, httpListener)
 	s.drainConnections(s.GRPC.Shutdown, s.HTTP.Shutdown)

@@ -211,7 +211,7 @@ func applyWrite(e *execution.Context, write *pb.Write, laterIDs []string) *wire.
 		return execution.NewFailedOutcome(failure)
 	}
 
-	requestHash := e.HashRequest(cluster.OmitExpectedNode(write), op.GetOperationId())
+	requestHash := e.HashRequest(cluster.OmitDerivedFields(write), op.GetOperationId())
 	if recorded := idempotency.FindOutcome(e, requestHash); recorded != nil {
 		return recorded
 	}

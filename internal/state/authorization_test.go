@@ -117,6 +117,9 @@ var operationTests = []struct {
 	{"record authority scopes", func(f *statetest.Fixture, _ *pb.Grant) *pb.Write {
 		return f.ParseWrite(`record_authority_scopes {node: "a1"}`)
 	}, []string{"admin"}, false, false},
+	{"report node keys", func(f *statetest.Fixture, _ *pb.Grant) *pb.Write {
+		return f.ParseWrite(`report_node_keys {node: "a1" server_key: "%032d"}`, 0)
+	}, []string{"admin"}, false, false},
 	{"record import", func(f *statetest.Fixture, _ *pb.Grant) *pb.Write {
 		return f.ParseWrite(`record_import {last_expires_at {seconds: 1}}`)
 	}, []string{"admin"}, false, false},

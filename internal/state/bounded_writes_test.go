@@ -125,6 +125,7 @@ func (s *expensiveState) listBoundedWrites() []boundedWrite {
 		{"admin", `remove_role {subject: "job" role: "checker"}`, 1, constantWork, statetest.Succeeded},
 		{"admin", fmt.Sprintf(`revoke_token {token_id: "7%047d"}`, 0), 1, constantWork, statetest.Succeeded},
 		{"admin", `record_authority_scopes {node: "a1"}`, 1, constantWork, statetest.Succeeded},
+		{"admin", fmt.Sprintf(`report_node_keys {node: "a1" server_key: "%032d"}`, 0), 1, constantWork, statetest.Succeeded},
 		{"admin", `revoke_certificate {serial_number: "ff"}`, 1, constantWork, statetest.Succeeded},
 		{"admin", `set_quota {subject: "grantee" limit {grant_count: 1}}`, 1, constantWork, statetest.Succeeded},
 		{"admin", prototext.Format(s.NewRetireAuthority("old")), 1, constantWork, statetest.Succeeded},

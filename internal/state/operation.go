@@ -54,6 +54,8 @@ func newOperation(write *pb.Write) execution.Operation {
 		return cluster.NewPutNode(request.PutNode)
 	case *pb.Write_RemoveNode:
 		return cluster.NewRemoveNode(request.RemoveNode)
+	case *pb.Write_ReportNodeKeys:
+		return cluster.NewReportNodeKeys(request.ReportNodeKeys)
 	case *pb.Write_SuspendSubject:
 		return provisioning.NewSuspendSubject(request.SuspendSubject)
 	case *pb.Write_ReinstateSubject:

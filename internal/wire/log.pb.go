@@ -632,6 +632,8 @@ type ColdStart struct {
 	// With data_loss: the only credential that is accepted until AcceptGrants.
 	// Entries of earlier versions have none.
 	RecoveryCaller *Caller `protobuf:"bytes,5,opt,name=recovery_caller,json=recoveryCaller,proto3" json:"recovery_caller,omitempty"`
+	// With data_loss, from format 5: the newest record that any voter knows. It replaces an older one.
+	TrustRecord *grantdv1.TrustRecord `protobuf:"bytes,30,opt,name=trust_record,json=trustRecord,proto3" json:"trust_record,omitempty"`
 	// With data_loss: the commit index of the surviving disk. The entries after it may never have been acknowledged.
 	CommitIndex uint64 `protobuf:"varint,16,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
 	// With data_loss, from format 4: the floor at which nodes was the replicated list. It replaces that of a state with a lower floor.
@@ -701,6 +703,13 @@ func (x *ColdStart) GetDataLoss() bool {
 func (x *ColdStart) GetRecoveryCaller() *Caller {
 	if x != nil {
 		return x.RecoveryCaller
+	}
+	return nil
+}
+
+func (x *ColdStart) GetTrustRecord() *grantdv1.TrustRecord {
+	if x != nil {
+		return x.TrustRecord
 	}
 	return nil
 }
@@ -775,13 +784,14 @@ const file_grantd_wire_v1_log_proto_rawDesc = "" +
 	"\aLEAVING\x10\x04\"k\n" +
 	"\x10MembershipChange\x12%\n" +
 	"\x0eprevious_index\x18\x01 \x01(\x04R\rpreviousIndex\x120\n" +
-	"\amembers\x18\x02 \x03(\v2\x16.grantd.wire.v1.MemberR\amembers\"\xb1\x02\n" +
+	"\amembers\x18\x02 \x03(\v2\x16.grantd.wire.v1.MemberR\amembers\"\xec\x02\n" +
 	"\tColdStart\x120\n" +
 	"\amembers\x18\x01 \x03(\v2\x16.grantd.wire.v1.MemberR\amembers\x12%\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x0f.grantd.v1.NodeR\x05nodes\x12\x16\n" +
 	"\x06admins\x18\x03 \x03(\tR\x06admins\x12\x1b\n" +
 	"\tdata_loss\x18\x04 \x01(\bR\bdataLoss\x12?\n" +
-	"\x0frecovery_caller\x18\x05 \x01(\v2\x16.grantd.wire.v1.CallerR\x0erecoveryCaller\x12!\n" +
+	"\x0frecovery_caller\x18\x05 \x01(\v2\x16.grantd.wire.v1.CallerR\x0erecoveryCaller\x129\n" +
+	"\ftrust_record\x18\x1e \x01(\v2\x16.grantd.v1.TrustRecordR\vtrustRecord\x12!\n" +
 	"\fcommit_index\x18\x10 \x01(\x04R\vcommitIndex\x122\n" +
 	"\x16nodes_as_of_unix_nanos\x18\x11 \x01(\x10R\x12nodesAsOfUnixNanosB&Z$polaris.example/grantd/internal/wireb\x06proto3"
 
@@ -800,18 +810,19 @@ func file_grantd_wire_v1_log_proto_rawDescGZIP() []byte {
 var file_grantd_wire_v1_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_grantd_wire_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_grantd_wire_v1_log_proto_goTypes = []any{
-	(Member_Role)(0),         // 0: grantd.wire.v1.Member.Role
-	(*LogEntry)(nil),         // 1: grantd.wire.v1.LogEntry
-	(*Proposal)(nil),         // 2: grantd.wire.v1.Proposal
-	(*OrderConstraint)(nil),  // 3: grantd.wire.v1.OrderConstraint
-	(*Caller)(nil),           // 4: grantd.wire.v1.Caller
-	(*Membership)(nil),       // 5: grantd.wire.v1.Membership
-	(*Member)(nil),           // 6: grantd.wire.v1.Member
-	(*MembershipChange)(nil), // 7: grantd.wire.v1.MembershipChange
-	(*ColdStart)(nil),        // 8: grantd.wire.v1.ColdStart
-	(*ClockRecord)(nil),      // 9: grantd.wire.v1.ClockRecord
-	(*grantdv1.Write)(nil),   // 10: grantd.v1.Write
-	(*grantdv1.Node)(nil),    // 11: grantd.v1.Node
+	(Member_Role)(0),             // 0: grantd.wire.v1.Member.Role
+	(*LogEntry)(nil),             // 1: grantd.wire.v1.LogEntry
+	(*Proposal)(nil),             // 2: grantd.wire.v1.Proposal
+	(*OrderConstraint)(nil),      // 3: grantd.wire.v1.OrderConstraint
+	(*Caller)(nil),               // 4: grantd.wire.v1.Caller
+	(*Membership)(nil),           // 5: grantd.wire.v1.Membership
+	(*Member)(nil),               // 6: grantd.wire.v1.Member
+	(*MembershipChange)(nil),     // 7: grantd.wire.v1.MembershipChange
+	(*ColdStart)(nil),            // 8: grantd.wire.v1.ColdStart
+	(*ClockRecord)(nil),          // 9: grantd.wire.v1.ClockRecord
+	(*grantdv1.Write)(nil),       // 10: grantd.v1.Write
+	(*grantdv1.Node)(nil),        // 11: grantd.v1.Node
+	(*grantdv1.TrustRecord)(nil), // 12: grantd.v1.TrustRecord
 }
 var file_grantd_wire_v1_log_proto_depIdxs = []int32{
 	9,  // 0: grantd.wire.v1.LogEntry.clock:type_name -> grantd.wire.v1.ClockRecord
@@ -827,11 +838,12 @@ var file_grantd_wire_v1_log_proto_depIdxs = []int32{
 	6,  // 10: grantd.wire.v1.ColdStart.members:type_name -> grantd.wire.v1.Member
 	11, // 11: grantd.wire.v1.ColdStart.nodes:type_name -> grantd.v1.Node
 	4,  // 12: grantd.wire.v1.ColdStart.recovery_caller:type_name -> grantd.wire.v1.Caller
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	12, // 13: grantd.wire.v1.ColdStart.trust_record:type_name -> grantd.v1.TrustRecord
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_grantd_wire_v1_log_proto_init() }

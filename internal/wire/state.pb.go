@@ -680,51 +680,6 @@ func (x *StoredEvidenceReference) GetMaxAgeNanos() int64 {
 	return 0
 }
 
-// StoredNodes is the node list.
-type StoredNodes struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Nodes         []*grantdv1.Node       `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *StoredNodes) Reset() {
-	*x = StoredNodes{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[7]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *StoredNodes) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*StoredNodes) ProtoMessage() {}
-
-func (x *StoredNodes) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[7]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use StoredNodes.ProtoReflect.Descriptor instead.
-func (*StoredNodes) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{7}
-}
-
-func (x *StoredNodes) GetNodes() []*grantdv1.Node {
-	if x != nil {
-		return x.Nodes
-	}
-	return nil
-}
-
 // StoredGrant is a grant or a membership without what its ID implies.
 type StoredGrant struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -774,7 +729,7 @@ type StoredGrant struct {
 
 func (x *StoredGrant) Reset() {
 	*x = StoredGrant{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[8]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -786,7 +741,7 @@ func (x *StoredGrant) String() string {
 func (*StoredGrant) ProtoMessage() {}
 
 func (x *StoredGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[8]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -799,7 +754,7 @@ func (x *StoredGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredGrant.ProtoReflect.Descriptor instead.
 func (*StoredGrant) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{8}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StoredGrant) GetSubject() string {
@@ -1002,7 +957,7 @@ type StoredSuspension struct {
 
 func (x *StoredSuspension) Reset() {
 	*x = StoredSuspension{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[9]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1014,7 +969,7 @@ func (x *StoredSuspension) String() string {
 func (*StoredSuspension) ProtoMessage() {}
 
 func (x *StoredSuspension) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[9]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1027,7 +982,7 @@ func (x *StoredSuspension) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredSuspension.ProtoReflect.Descriptor instead.
 func (*StoredSuspension) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{9}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StoredSuspension) GetByProvisioner() bool {
@@ -1075,7 +1030,7 @@ type StoredSpellings struct {
 
 func (x *StoredSpellings) Reset() {
 	*x = StoredSpellings{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[10]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1087,7 +1042,7 @@ func (x *StoredSpellings) String() string {
 func (*StoredSpellings) ProtoMessage() {}
 
 func (x *StoredSpellings) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[10]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1100,7 +1055,7 @@ func (x *StoredSpellings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredSpellings.ProtoReflect.Descriptor instead.
 func (*StoredSpellings) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{10}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StoredSpellings) GetSpellings() []*StoredSpellings_Spelling {
@@ -1120,7 +1075,7 @@ type StoredDependencies struct {
 
 func (x *StoredDependencies) Reset() {
 	*x = StoredDependencies{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[11]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1132,7 +1087,7 @@ func (x *StoredDependencies) String() string {
 func (*StoredDependencies) ProtoMessage() {}
 
 func (x *StoredDependencies) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[11]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1145,7 +1100,7 @@ func (x *StoredDependencies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredDependencies.ProtoReflect.Descriptor instead.
 func (*StoredDependencies) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{11}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StoredDependencies) GetDependencies() []*StoredDependencies_Dependency {
@@ -1169,7 +1124,7 @@ type StoredDirectorySize struct {
 
 func (x *StoredDirectorySize) Reset() {
 	*x = StoredDirectorySize{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[12]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1181,7 +1136,7 @@ func (x *StoredDirectorySize) String() string {
 func (*StoredDirectorySize) ProtoMessage() {}
 
 func (x *StoredDirectorySize) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[12]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1194,7 +1149,7 @@ func (x *StoredDirectorySize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredDirectorySize.ProtoReflect.Descriptor instead.
 func (*StoredDirectorySize) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{12}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StoredDirectorySize) GetEntryCount() uint32 {
@@ -1235,7 +1190,7 @@ type StoredAssignments struct {
 
 func (x *StoredAssignments) Reset() {
 	*x = StoredAssignments{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[13]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1247,7 +1202,7 @@ func (x *StoredAssignments) String() string {
 func (*StoredAssignments) ProtoMessage() {}
 
 func (x *StoredAssignments) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[13]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1260,7 +1215,7 @@ func (x *StoredAssignments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredAssignments.ProtoReflect.Descriptor instead.
 func (*StoredAssignments) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{13}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StoredAssignments) GetGroups() []string {
@@ -1318,7 +1273,7 @@ type StoredSubjectHistory struct {
 
 func (x *StoredSubjectHistory) Reset() {
 	*x = StoredSubjectHistory{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[14]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1330,7 +1285,7 @@ func (x *StoredSubjectHistory) String() string {
 func (*StoredSubjectHistory) ProtoMessage() {}
 
 func (x *StoredSubjectHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[14]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1343,7 +1298,7 @@ func (x *StoredSubjectHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredSubjectHistory.ProtoReflect.Descriptor instead.
 func (*StoredSubjectHistory) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{14}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StoredSubjectHistory) GetFormerEntryId() string {
@@ -1439,7 +1394,7 @@ type StoredEntryHistory struct {
 
 func (x *StoredEntryHistory) Reset() {
 	*x = StoredEntryHistory{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[15]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1451,7 +1406,7 @@ func (x *StoredEntryHistory) String() string {
 func (*StoredEntryHistory) ProtoMessage() {}
 
 func (x *StoredEntryHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[15]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1464,7 +1419,7 @@ func (x *StoredEntryHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredEntryHistory.ProtoReflect.Descriptor instead.
 func (*StoredEntryHistory) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{15}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *StoredEntryHistory) GetRemovals() []*StoredEntryHistory_Removal {
@@ -1533,7 +1488,7 @@ type StoredSuspendedUser struct {
 
 func (x *StoredSuspendedUser) Reset() {
 	*x = StoredSuspendedUser{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[16]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1545,7 +1500,7 @@ func (x *StoredSuspendedUser) String() string {
 func (*StoredSuspendedUser) ProtoMessage() {}
 
 func (x *StoredSuspendedUser) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[16]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1558,7 +1513,7 @@ func (x *StoredSuspendedUser) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredSuspendedUser.ProtoReflect.Descriptor instead.
 func (*StoredSuspendedUser) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{16}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StoredSuspendedUser) GetSubject() string {
@@ -1579,7 +1534,7 @@ type StoredCreatorAppointment struct {
 
 func (x *StoredCreatorAppointment) Reset() {
 	*x = StoredCreatorAppointment{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[17]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1591,7 +1546,7 @@ func (x *StoredCreatorAppointment) String() string {
 func (*StoredCreatorAppointment) ProtoMessage() {}
 
 func (x *StoredCreatorAppointment) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[17]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1604,7 +1559,7 @@ func (x *StoredCreatorAppointment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredCreatorAppointment.ProtoReflect.Descriptor instead.
 func (*StoredCreatorAppointment) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{17}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *StoredCreatorAppointment) GetByAdmin() bool {
@@ -1624,7 +1579,7 @@ type StoredAdminsChange struct {
 
 func (x *StoredAdminsChange) Reset() {
 	*x = StoredAdminsChange{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[18]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1636,7 +1591,7 @@ func (x *StoredAdminsChange) String() string {
 func (*StoredAdminsChange) ProtoMessage() {}
 
 func (x *StoredAdminsChange) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[18]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1649,7 +1604,7 @@ func (x *StoredAdminsChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredAdminsChange.ProtoReflect.Descriptor instead.
 func (*StoredAdminsChange) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{18}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StoredAdminsChange) GetIndex() uint64 {
@@ -1669,7 +1624,7 @@ type StoredGroupRoot struct {
 
 func (x *StoredGroupRoot) Reset() {
 	*x = StoredGroupRoot{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[19]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1681,7 +1636,7 @@ func (x *StoredGroupRoot) String() string {
 func (*StoredGroupRoot) ProtoMessage() {}
 
 func (x *StoredGroupRoot) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[19]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1694,7 +1649,7 @@ func (x *StoredGroupRoot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredGroupRoot.ProtoReflect.Descriptor instead.
 func (*StoredGroupRoot) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{19}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *StoredGroupRoot) GetIdKey() []byte {
@@ -1720,7 +1675,7 @@ type StoredRevocation struct {
 
 func (x *StoredRevocation) Reset() {
 	*x = StoredRevocation{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[20]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1732,7 +1687,7 @@ func (x *StoredRevocation) String() string {
 func (*StoredRevocation) ProtoMessage() {}
 
 func (x *StoredRevocation) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[20]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1745,7 +1700,7 @@ func (x *StoredRevocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredRevocation.ProtoReflect.Descriptor instead.
 func (*StoredRevocation) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{20}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *StoredRevocation) GetRevoker() string {
@@ -1793,7 +1748,7 @@ type StoredShapes struct {
 
 func (x *StoredShapes) Reset() {
 	*x = StoredShapes{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[21]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1805,7 +1760,7 @@ func (x *StoredShapes) String() string {
 func (*StoredShapes) ProtoMessage() {}
 
 func (x *StoredShapes) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[21]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1818,7 +1773,7 @@ func (x *StoredShapes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredShapes.ProtoReflect.Descriptor instead.
 func (*StoredShapes) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{21}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *StoredShapes) GetShapes() []*StoredShapes_Shape {
@@ -1842,7 +1797,7 @@ type StoredActionSet struct {
 
 func (x *StoredActionSet) Reset() {
 	*x = StoredActionSet{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[22]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1854,7 +1809,7 @@ func (x *StoredActionSet) String() string {
 func (*StoredActionSet) ProtoMessage() {}
 
 func (x *StoredActionSet) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[22]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1867,7 +1822,7 @@ func (x *StoredActionSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredActionSet.ProtoReflect.Descriptor instead.
 func (*StoredActionSet) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{22}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *StoredActionSet) GetActions() []string {
@@ -1908,7 +1863,7 @@ type StoredRoleBinding struct {
 
 func (x *StoredRoleBinding) Reset() {
 	*x = StoredRoleBinding{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[23]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1920,7 +1875,7 @@ func (x *StoredRoleBinding) String() string {
 func (*StoredRoleBinding) ProtoMessage() {}
 
 func (x *StoredRoleBinding) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[23]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1933,7 +1888,7 @@ func (x *StoredRoleBinding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredRoleBinding.ProtoReflect.Descriptor instead.
 func (*StoredRoleBinding) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{23}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *StoredRoleBinding) GetScopes() []*grantdv1.RoleScope {
@@ -1966,7 +1921,7 @@ type StoredRequest struct {
 
 func (x *StoredRequest) Reset() {
 	*x = StoredRequest{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[24]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1978,7 +1933,7 @@ func (x *StoredRequest) String() string {
 func (*StoredRequest) ProtoMessage() {}
 
 func (x *StoredRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[24]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1991,7 +1946,7 @@ func (x *StoredRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredRequest.ProtoReflect.Descriptor instead.
 func (*StoredRequest) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{24}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *StoredRequest) GetRequest() *grantdv1.AccessRequest {
@@ -2065,7 +2020,7 @@ type StoredApproval struct {
 
 func (x *StoredApproval) Reset() {
 	*x = StoredApproval{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[25]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2077,7 +2032,7 @@ func (x *StoredApproval) String() string {
 func (*StoredApproval) ProtoMessage() {}
 
 func (x *StoredApproval) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[25]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2090,7 +2045,7 @@ func (x *StoredApproval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredApproval.ProtoReflect.Descriptor instead.
 func (*StoredApproval) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{25}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *StoredApproval) GetSubject() string {
@@ -2131,7 +2086,7 @@ type StoredReinstatements struct {
 
 func (x *StoredReinstatements) Reset() {
 	*x = StoredReinstatements{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[26]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2143,7 +2098,7 @@ func (x *StoredReinstatements) String() string {
 func (*StoredReinstatements) ProtoMessage() {}
 
 func (x *StoredReinstatements) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[26]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2156,7 +2111,7 @@ func (x *StoredReinstatements) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredReinstatements.ProtoReflect.Descriptor instead.
 func (*StoredReinstatements) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{26}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *StoredReinstatements) GetCount() uint64 {
@@ -2176,7 +2131,7 @@ type StoredPendingRequests struct {
 
 func (x *StoredPendingRequests) Reset() {
 	*x = StoredPendingRequests{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[27]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2188,7 +2143,7 @@ func (x *StoredPendingRequests) String() string {
 func (*StoredPendingRequests) ProtoMessage() {}
 
 func (x *StoredPendingRequests) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[27]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2201,7 +2156,7 @@ func (x *StoredPendingRequests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredPendingRequests.ProtoReflect.Descriptor instead.
 func (*StoredPendingRequests) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{27}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *StoredPendingRequests) GetRequestKeys() [][]byte {
@@ -2222,7 +2177,7 @@ type StoredRequestQuota struct {
 
 func (x *StoredRequestQuota) Reset() {
 	*x = StoredRequestQuota{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[28]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2234,7 +2189,7 @@ func (x *StoredRequestQuota) String() string {
 func (*StoredRequestQuota) ProtoMessage() {}
 
 func (x *StoredRequestQuota) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[28]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2247,7 +2202,7 @@ func (x *StoredRequestQuota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredRequestQuota.ProtoReflect.Descriptor instead.
 func (*StoredRequestQuota) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{28}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *StoredRequestQuota) GetRefilledUnixNanos() int64 {
@@ -2275,7 +2230,7 @@ type StoredSubjectRevocation struct {
 
 func (x *StoredSubjectRevocation) Reset() {
 	*x = StoredSubjectRevocation{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[29]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2287,7 +2242,7 @@ func (x *StoredSubjectRevocation) String() string {
 func (*StoredSubjectRevocation) ProtoMessage() {}
 
 func (x *StoredSubjectRevocation) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[29]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2300,7 +2255,7 @@ func (x *StoredSubjectRevocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredSubjectRevocation.ProtoReflect.Descriptor instead.
 func (*StoredSubjectRevocation) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{29}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *StoredSubjectRevocation) GetSubject() string {
@@ -2340,7 +2295,7 @@ type StoredOutcome struct {
 
 func (x *StoredOutcome) Reset() {
 	*x = StoredOutcome{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[30]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2352,7 +2307,7 @@ func (x *StoredOutcome) String() string {
 func (*StoredOutcome) ProtoMessage() {}
 
 func (x *StoredOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[30]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2365,7 +2320,7 @@ func (x *StoredOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredOutcome.ProtoReflect.Descriptor instead.
 func (*StoredOutcome) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{30}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *StoredOutcome) GetRequestHash() []byte {
@@ -2444,7 +2399,7 @@ type StoredClosedIDs struct {
 
 func (x *StoredClosedIDs) Reset() {
 	*x = StoredClosedIDs{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[31]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2456,7 +2411,7 @@ func (x *StoredClosedIDs) String() string {
 func (*StoredClosedIDs) ProtoMessage() {}
 
 func (x *StoredClosedIDs) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[31]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2469,7 +2424,7 @@ func (x *StoredClosedIDs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredClosedIDs.ProtoReflect.Descriptor instead.
 func (*StoredClosedIDs) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{31}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *StoredClosedIDs) GetStartUnixNanos() int64 {
@@ -2504,7 +2459,7 @@ type StoredQuota struct {
 
 func (x *StoredQuota) Reset() {
 	*x = StoredQuota{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[32]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2516,7 +2471,7 @@ func (x *StoredQuota) String() string {
 func (*StoredQuota) ProtoMessage() {}
 
 func (x *StoredQuota) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[32]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2529,7 +2484,7 @@ func (x *StoredQuota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredQuota.ProtoReflect.Descriptor instead.
 func (*StoredQuota) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{32}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *StoredQuota) GetLimit() *grantdv1.QuotaAmount {
@@ -2559,7 +2514,7 @@ type StoredQuotaUsage struct {
 
 func (x *StoredQuotaUsage) Reset() {
 	*x = StoredQuotaUsage{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[33]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2571,7 +2526,7 @@ func (x *StoredQuotaUsage) String() string {
 func (*StoredQuotaUsage) ProtoMessage() {}
 
 func (x *StoredQuotaUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[33]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2584,7 +2539,7 @@ func (x *StoredQuotaUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredQuotaUsage.ProtoReflect.Descriptor instead.
 func (*StoredQuotaUsage) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{33}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *StoredQuotaUsage) GetBucket() uint64 {
@@ -2627,7 +2582,7 @@ type StoredQuotaPeak struct {
 
 func (x *StoredQuotaPeak) Reset() {
 	*x = StoredQuotaPeak{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[34]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2639,7 +2594,7 @@ func (x *StoredQuotaPeak) String() string {
 func (*StoredQuotaPeak) ProtoMessage() {}
 
 func (x *StoredQuotaPeak) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[34]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2652,7 +2607,7 @@ func (x *StoredQuotaPeak) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredQuotaPeak.ProtoReflect.Descriptor instead.
 func (*StoredQuotaPeak) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{34}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *StoredQuotaPeak) GetSubject() string {
@@ -2690,7 +2645,7 @@ type StoredPurge struct {
 
 func (x *StoredPurge) Reset() {
 	*x = StoredPurge{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[35]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2702,7 +2657,7 @@ func (x *StoredPurge) String() string {
 func (*StoredPurge) ProtoMessage() {}
 
 func (x *StoredPurge) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[35]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2715,7 +2670,7 @@ func (x *StoredPurge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredPurge.ProtoReflect.Descriptor instead.
 func (*StoredPurge) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{35}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *StoredPurge) GetNextKey() []byte {
@@ -2766,7 +2721,7 @@ type StoredPurgeDeferral struct {
 
 func (x *StoredPurgeDeferral) Reset() {
 	*x = StoredPurgeDeferral{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[36]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2778,7 +2733,7 @@ func (x *StoredPurgeDeferral) String() string {
 func (*StoredPurgeDeferral) ProtoMessage() {}
 
 func (x *StoredPurgeDeferral) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[36]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2791,7 +2746,7 @@ func (x *StoredPurgeDeferral) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredPurgeDeferral.ProtoReflect.Descriptor instead.
 func (*StoredPurgeDeferral) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{36}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *StoredPurgeDeferral) GetBucket() uint64 {
@@ -2829,7 +2784,7 @@ type StoredPurgeFrame struct {
 
 func (x *StoredPurgeFrame) Reset() {
 	*x = StoredPurgeFrame{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[37]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2841,7 +2796,7 @@ func (x *StoredPurgeFrame) String() string {
 func (*StoredPurgeFrame) ProtoMessage() {}
 
 func (x *StoredPurgeFrame) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[37]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2854,7 +2809,7 @@ func (x *StoredPurgeFrame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredPurgeFrame.ProtoReflect.Descriptor instead.
 func (*StoredPurgeFrame) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{37}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *StoredPurgeFrame) GetIdKey() []byte {
@@ -2924,7 +2879,7 @@ type StoredSpellings_Spelling struct {
 
 func (x *StoredSpellings_Spelling) Reset() {
 	*x = StoredSpellings_Spelling{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[38]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2936,7 +2891,7 @@ func (x *StoredSpellings_Spelling) String() string {
 func (*StoredSpellings_Spelling) ProtoMessage() {}
 
 func (x *StoredSpellings_Spelling) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[38]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2949,7 +2904,7 @@ func (x *StoredSpellings_Spelling) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredSpellings_Spelling.ProtoReflect.Descriptor instead.
 func (*StoredSpellings_Spelling) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{10, 0}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{9, 0}
 }
 
 func (x *StoredSpellings_Spelling) GetSubject() string {
@@ -2978,7 +2933,7 @@ type StoredDependencies_Dependency struct {
 
 func (x *StoredDependencies_Dependency) Reset() {
 	*x = StoredDependencies_Dependency{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[39]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2990,7 +2945,7 @@ func (x *StoredDependencies_Dependency) String() string {
 func (*StoredDependencies_Dependency) ProtoMessage() {}
 
 func (x *StoredDependencies_Dependency) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[39]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3003,7 +2958,7 @@ func (x *StoredDependencies_Dependency) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredDependencies_Dependency.ProtoReflect.Descriptor instead.
 func (*StoredDependencies_Dependency) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{11, 0}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{10, 0}
 }
 
 func (x *StoredDependencies_Dependency) GetTargetHash() uint64 {
@@ -3038,7 +2993,7 @@ type StoredEntryHistory_Removal struct {
 
 func (x *StoredEntryHistory_Removal) Reset() {
 	*x = StoredEntryHistory_Removal{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[40]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3050,7 +3005,7 @@ func (x *StoredEntryHistory_Removal) String() string {
 func (*StoredEntryHistory_Removal) ProtoMessage() {}
 
 func (x *StoredEntryHistory_Removal) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[40]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3063,7 +3018,7 @@ func (x *StoredEntryHistory_Removal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredEntryHistory_Removal.ProtoReflect.Descriptor instead.
 func (*StoredEntryHistory_Removal) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{15, 0}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{14, 0}
 }
 
 func (x *StoredEntryHistory_Removal) GetGroup() string {
@@ -3097,7 +3052,7 @@ type StoredShapes_Shape struct {
 
 func (x *StoredShapes_Shape) Reset() {
 	*x = StoredShapes_Shape{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[41]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3109,7 +3064,7 @@ func (x *StoredShapes_Shape) String() string {
 func (*StoredShapes_Shape) ProtoMessage() {}
 
 func (x *StoredShapes_Shape) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[41]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3122,7 +3077,7 @@ func (x *StoredShapes_Shape) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredShapes_Shape.ProtoReflect.Descriptor instead.
 func (*StoredShapes_Shape) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{21, 0}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{20, 0}
 }
 
 func (x *StoredShapes_Shape) GetWildcards() uint64 {
@@ -3232,9 +3187,7 @@ const file_grantd_wire_v1_state_proto_rawDesc = "" +
 	"\bdistance\x18\x01 \x01(\rR\bdistance\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\rR\bposition\x12\"\n" +
 	"\rmin_age_nanos\x18\x03 \x01(\x03R\vminAgeNanos\x12\"\n" +
-	"\rmax_age_nanos\x18\x04 \x01(\x03R\vmaxAgeNanos\"4\n" +
-	"\vStoredNodes\x12%\n" +
-	"\x05nodes\x18\x01 \x03(\v2\x0f.grantd.v1.NodeR\x05nodes\"\xd0\a\n" +
+	"\rmax_age_nanos\x18\x04 \x01(\x03R\vmaxAgeNanos\"\xd0\a\n" +
 	"\vStoredGrant\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x1a\n" +
 	"\bresource\x18\x02 \x01(\tR\bresource\x12\x18\n" +
@@ -3438,7 +3391,7 @@ func file_grantd_wire_v1_state_proto_rawDescGZIP() []byte {
 	return file_grantd_wire_v1_state_proto_rawDescData
 }
 
-var file_grantd_wire_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_grantd_wire_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_grantd_wire_v1_state_proto_goTypes = []any{
 	(*StoredProgress)(nil),                // 0: grantd.wire.v1.StoredProgress
 	(*StoredAuditChain)(nil),              // 1: grantd.wire.v1.StoredAuditChain
@@ -3447,83 +3400,80 @@ var file_grantd_wire_v1_state_proto_goTypes = []any{
 	(*StoredRecentObservation)(nil),       // 4: grantd.wire.v1.StoredRecentObservation
 	(*StoredAuditRecord)(nil),             // 5: grantd.wire.v1.StoredAuditRecord
 	(*StoredEvidenceReference)(nil),       // 6: grantd.wire.v1.StoredEvidenceReference
-	(*StoredNodes)(nil),                   // 7: grantd.wire.v1.StoredNodes
-	(*StoredGrant)(nil),                   // 8: grantd.wire.v1.StoredGrant
-	(*StoredSuspension)(nil),              // 9: grantd.wire.v1.StoredSuspension
-	(*StoredSpellings)(nil),               // 10: grantd.wire.v1.StoredSpellings
-	(*StoredDependencies)(nil),            // 11: grantd.wire.v1.StoredDependencies
-	(*StoredDirectorySize)(nil),           // 12: grantd.wire.v1.StoredDirectorySize
-	(*StoredAssignments)(nil),             // 13: grantd.wire.v1.StoredAssignments
-	(*StoredSubjectHistory)(nil),          // 14: grantd.wire.v1.StoredSubjectHistory
-	(*StoredEntryHistory)(nil),            // 15: grantd.wire.v1.StoredEntryHistory
-	(*StoredSuspendedUser)(nil),           // 16: grantd.wire.v1.StoredSuspendedUser
-	(*StoredCreatorAppointment)(nil),      // 17: grantd.wire.v1.StoredCreatorAppointment
-	(*StoredAdminsChange)(nil),            // 18: grantd.wire.v1.StoredAdminsChange
-	(*StoredGroupRoot)(nil),               // 19: grantd.wire.v1.StoredGroupRoot
-	(*StoredRevocation)(nil),              // 20: grantd.wire.v1.StoredRevocation
-	(*StoredShapes)(nil),                  // 21: grantd.wire.v1.StoredShapes
-	(*StoredActionSet)(nil),               // 22: grantd.wire.v1.StoredActionSet
-	(*StoredRoleBinding)(nil),             // 23: grantd.wire.v1.StoredRoleBinding
-	(*StoredRequest)(nil),                 // 24: grantd.wire.v1.StoredRequest
-	(*StoredApproval)(nil),                // 25: grantd.wire.v1.StoredApproval
-	(*StoredReinstatements)(nil),          // 26: grantd.wire.v1.StoredReinstatements
-	(*StoredPendingRequests)(nil),         // 27: grantd.wire.v1.StoredPendingRequests
-	(*StoredRequestQuota)(nil),            // 28: grantd.wire.v1.StoredRequestQuota
-	(*StoredSubjectRevocation)(nil),       // 29: grantd.wire.v1.StoredSubjectRevocation
-	(*StoredOutcome)(nil),                 // 30: grantd.wire.v1.StoredOutcome
-	(*StoredClosedIDs)(nil),               // 31: grantd.wire.v1.StoredClosedIDs
-	(*StoredQuota)(nil),                   // 32: grantd.wire.v1.StoredQuota
-	(*StoredQuotaUsage)(nil),              // 33: grantd.wire.v1.StoredQuotaUsage
-	(*StoredQuotaPeak)(nil),               // 34: grantd.wire.v1.StoredQuotaPeak
-	(*StoredPurge)(nil),                   // 35: grantd.wire.v1.StoredPurge
-	(*StoredPurgeDeferral)(nil),           // 36: grantd.wire.v1.StoredPurgeDeferral
-	(*StoredPurgeFrame)(nil),              // 37: grantd.wire.v1.StoredPurgeFrame
-	(*StoredSpellings_Spelling)(nil),      // 38: grantd.wire.v1.StoredSpellings.Spelling
-	(*StoredDependencies_Dependency)(nil), // 39: grantd.wire.v1.StoredDependencies.Dependency
-	(*StoredEntryHistory_Removal)(nil),    // 40: grantd.wire.v1.StoredEntryHistory.Removal
-	(*StoredShapes_Shape)(nil),            // 41: grantd.wire.v1.StoredShapes.Shape
-	(*grantdv1.QuotaAmount)(nil),          // 42: grantd.v1.QuotaAmount
-	(*grantdv1.AuditRecord)(nil),          // 43: grantd.v1.AuditRecord
-	(*grantdv1.Node)(nil),                 // 44: grantd.v1.Node
-	(*grantdv1.RoleScope)(nil),            // 45: grantd.v1.RoleScope
-	(*grantdv1.AccessRequest)(nil),        // 46: grantd.v1.AccessRequest
-	(*grantdv1.Principals)(nil),           // 47: grantd.v1.Principals
-	(*grantdv1.Error)(nil),                // 48: grantd.v1.Error
-	(*grantdv1.WriteResult)(nil),          // 49: grantd.v1.WriteResult
+	(*StoredGrant)(nil),                   // 7: grantd.wire.v1.StoredGrant
+	(*StoredSuspension)(nil),              // 8: grantd.wire.v1.StoredSuspension
+	(*StoredSpellings)(nil),               // 9: grantd.wire.v1.StoredSpellings
+	(*StoredDependencies)(nil),            // 10: grantd.wire.v1.StoredDependencies
+	(*StoredDirectorySize)(nil),           // 11: grantd.wire.v1.StoredDirectorySize
+	(*StoredAssignments)(nil),             // 12: grantd.wire.v1.StoredAssignments
+	(*StoredSubjectHistory)(nil),          // 13: grantd.wire.v1.StoredSubjectHistory
+	(*StoredEntryHistory)(nil),            // 14: grantd.wire.v1.StoredEntryHistory
+	(*StoredSuspendedUser)(nil),           // 15: grantd.wire.v1.StoredSuspendedUser
+	(*StoredCreatorAppointment)(nil),      // 16: grantd.wire.v1.StoredCreatorAppointment
+	(*StoredAdminsChange)(nil),            // 17: grantd.wire.v1.StoredAdminsChange
+	(*StoredGroupRoot)(nil),               // 18: grantd.wire.v1.StoredGroupRoot
+	(*StoredRevocation)(nil),              // 19: grantd.wire.v1.StoredRevocation
+	(*StoredShapes)(nil),                  // 20: grantd.wire.v1.StoredShapes
+	(*StoredActionSet)(nil),               // 21: grantd.wire.v1.StoredActionSet
+	(*StoredRoleBinding)(nil),             // 22: grantd.wire.v1.StoredRoleBinding
+	(*StoredRequest)(nil),                 // 23: grantd.wire.v1.StoredRequest
+	(*StoredApproval)(nil),                // 24: grantd.wire.v1.StoredApproval
+	(*StoredReinstatements)(nil),          // 25: grantd.wire.v1.StoredReinstatements
+	(*StoredPendingRequests)(nil),         // 26: grantd.wire.v1.StoredPendingRequests
+	(*StoredRequestQuota)(nil),            // 27: grantd.wire.v1.StoredRequestQuota
+	(*StoredSubjectRevocation)(nil),       // 28: grantd.wire.v1.StoredSubjectRevocation
+	(*StoredOutcome)(nil),                 // 29: grantd.wire.v1.StoredOutcome
+	(*StoredClosedIDs)(nil),               // 30: grantd.wire.v1.StoredClosedIDs
+	(*StoredQuota)(nil),                   // 31: grantd.wire.v1.StoredQuota
+	(*StoredQuotaUsage)(nil),              // 32: grantd.wire.v1.StoredQuotaUsage
+	(*StoredQuotaPeak)(nil),               // 33: grantd.wire.v1.StoredQuotaPeak
+	(*StoredPurge)(nil),                   // 34: grantd.wire.v1.StoredPurge
+	(*StoredPurgeDeferral)(nil),           // 35: grantd.wire.v1.StoredPurgeDeferral
+	(*StoredPurgeFrame)(nil),              // 36: grantd.wire.v1.StoredPurgeFrame
+	(*StoredSpellings_Spelling)(nil),      // 37: grantd.wire.v1.StoredSpellings.Spelling
+	(*StoredDependencies_Dependency)(nil), // 38: grantd.wire.v1.StoredDependencies.Dependency
+	(*StoredEntryHistory_Removal)(nil),    // 39: grantd.wire.v1.StoredEntryHistory.Removal
+	(*StoredShapes_Shape)(nil),            // 40: grantd.wire.v1.StoredShapes.Shape
+	(*grantdv1.QuotaAmount)(nil),          // 41: grantd.v1.QuotaAmount
+	(*grantdv1.AuditRecord)(nil),          // 42: grantd.v1.AuditRecord
+	(*grantdv1.RoleScope)(nil),            // 43: grantd.v1.RoleScope
+	(*grantdv1.AccessRequest)(nil),        // 44: grantd.v1.AccessRequest
+	(*grantdv1.Principals)(nil),           // 45: grantd.v1.Principals
+	(*grantdv1.Error)(nil),                // 46: grantd.v1.Error
+	(*grantdv1.WriteResult)(nil),          // 47: grantd.v1.WriteResult
 }
 var file_grantd_wire_v1_state_proto_depIdxs = []int32{
 	1,  // 0: grantd.wire.v1.StoredProgress.audit:type_name -> grantd.wire.v1.StoredAuditChain
-	31, // 1: grantd.wire.v1.StoredProgress.closed_ids:type_name -> grantd.wire.v1.StoredClosedIDs
-	42, // 2: grantd.wire.v1.StoredProgress.default_quota:type_name -> grantd.v1.QuotaAmount
-	34, // 3: grantd.wire.v1.StoredProgress.quota_peak:type_name -> grantd.wire.v1.StoredQuotaPeak
-	35, // 4: grantd.wire.v1.StoredProgress.purge:type_name -> grantd.wire.v1.StoredPurge
+	30, // 1: grantd.wire.v1.StoredProgress.closed_ids:type_name -> grantd.wire.v1.StoredClosedIDs
+	41, // 2: grantd.wire.v1.StoredProgress.default_quota:type_name -> grantd.v1.QuotaAmount
+	33, // 3: grantd.wire.v1.StoredProgress.quota_peak:type_name -> grantd.wire.v1.StoredQuotaPeak
+	34, // 4: grantd.wire.v1.StoredProgress.purge:type_name -> grantd.wire.v1.StoredPurge
 	3,  // 5: grantd.wire.v1.StoredAuditChain.complete:type_name -> grantd.wire.v1.StoredAuditWindow
 	3,  // 6: grantd.wire.v1.StoredAuditChain.security:type_name -> grantd.wire.v1.StoredAuditWindow
 	4,  // 7: grantd.wire.v1.StoredAuditChain.recent_observations:type_name -> grantd.wire.v1.StoredRecentObservation
 	2,  // 8: grantd.wire.v1.StoredAuditChain.refusal_usages:type_name -> grantd.wire.v1.StoredRefusalUsage
-	43, // 9: grantd.wire.v1.StoredAuditRecord.record:type_name -> grantd.v1.AuditRecord
+	42, // 9: grantd.wire.v1.StoredAuditRecord.record:type_name -> grantd.v1.AuditRecord
 	6,  // 10: grantd.wire.v1.StoredAuditRecord.evidence:type_name -> grantd.wire.v1.StoredEvidenceReference
-	44, // 11: grantd.wire.v1.StoredNodes.nodes:type_name -> grantd.v1.Node
-	20, // 12: grantd.wire.v1.StoredGrant.revocation:type_name -> grantd.wire.v1.StoredRevocation
-	38, // 13: grantd.wire.v1.StoredSpellings.spellings:type_name -> grantd.wire.v1.StoredSpellings.Spelling
-	39, // 14: grantd.wire.v1.StoredDependencies.dependencies:type_name -> grantd.wire.v1.StoredDependencies.Dependency
-	40, // 15: grantd.wire.v1.StoredEntryHistory.removals:type_name -> grantd.wire.v1.StoredEntryHistory.Removal
-	41, // 16: grantd.wire.v1.StoredShapes.shapes:type_name -> grantd.wire.v1.StoredShapes.Shape
-	45, // 17: grantd.wire.v1.StoredRoleBinding.scopes:type_name -> grantd.v1.RoleScope
-	46, // 18: grantd.wire.v1.StoredRequest.request:type_name -> grantd.v1.AccessRequest
-	25, // 19: grantd.wire.v1.StoredRequest.approvals:type_name -> grantd.wire.v1.StoredApproval
-	47, // 20: grantd.wire.v1.StoredRequest.requester_groups:type_name -> grantd.v1.Principals
-	48, // 21: grantd.wire.v1.StoredOutcome.error:type_name -> grantd.v1.Error
-	49, // 22: grantd.wire.v1.StoredOutcome.result:type_name -> grantd.v1.WriteResult
-	42, // 23: grantd.wire.v1.StoredQuota.limit:type_name -> grantd.v1.QuotaAmount
-	33, // 24: grantd.wire.v1.StoredQuota.usages:type_name -> grantd.wire.v1.StoredQuotaUsage
-	37, // 25: grantd.wire.v1.StoredPurge.stack:type_name -> grantd.wire.v1.StoredPurgeFrame
-	36, // 26: grantd.wire.v1.StoredPurge.deferrals:type_name -> grantd.wire.v1.StoredPurgeDeferral
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	19, // 11: grantd.wire.v1.StoredGrant.revocation:type_name -> grantd.wire.v1.StoredRevocation
+	37, // 12: grantd.wire.v1.StoredSpellings.spellings:type_name -> grantd.wire.v1.StoredSpellings.Spelling
+	38, // 13: grantd.wire.v1.StoredDependencies.dependencies:type_name -> grantd.wire.v1.StoredDependencies.Dependency
+	39, // 14: grantd.wire.v1.StoredEntryHistory.removals:type_name -> grantd.wire.v1.StoredEntryHistory.Removal
+	40, // 15: grantd.wire.v1.StoredShapes.shapes:type_name -> grantd.wire.v1.StoredShapes.Shape
+	43, // 16: grantd.wire.v1.StoredRoleBinding.scopes:type_name -> grantd.v1.RoleScope
+	44, // 17: grantd.wire.v1.StoredRequest.request:type_name -> grantd.v1.AccessRequest
+	24, // 18: grantd.wire.v1.StoredRequest.approvals:type_name -> grantd.wire.v1.StoredApproval
+	45, // 19: grantd.wire.v1.StoredRequest.requester_groups:type_name -> grantd.v1.Principals
+	46, // 20: grantd.wire.v1.StoredOutcome.error:type_name -> grantd.v1.Error
+	47, // 21: grantd.wire.v1.StoredOutcome.result:type_name -> grantd.v1.WriteResult
+	41, // 22: grantd.wire.v1.StoredQuota.limit:type_name -> grantd.v1.QuotaAmount
+	32, // 23: grantd.wire.v1.StoredQuota.usages:type_name -> grantd.wire.v1.StoredQuotaUsage
+	36, // 24: grantd.wire.v1.StoredPurge.stack:type_name -> grantd.wire.v1.StoredPurgeFrame
+	35, // 25: grantd.wire.v1.StoredPurge.deferrals:type_name -> grantd.wire.v1.StoredPurgeDeferral
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_grantd_wire_v1_state_proto_init() }
@@ -3537,7 +3487,7 @@ func file_grantd_wire_v1_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_grantd_wire_v1_state_proto_rawDesc), len(file_grantd_wire_v1_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   42,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

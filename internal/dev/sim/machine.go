@@ -43,9 +43,9 @@ type machine struct {
 	// callerClock is the monotonic clock of the callers that have streams to this machine.
 	callerClock clock.LinearClock
 
-	// syncedNodes, if set, is what "node sync" wrote into the configuration at syncedAt.
-	syncedNodes []*pb.Node
-	syncedAt    time.Time
+	// syncedRecord, if set, is what "node sync" wrote into the configuration at syncedAt.
+	syncedRecord *pb.TrustRecord
+	syncedAt     time.Time
 
 	savedMark       savedMark
 	failsMarkWrites bool

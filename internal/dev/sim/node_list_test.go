@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/replica/witness"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -35,8 +37,7 @@ func TestRestoredVoterUsesItsSyncedNodes(t *testing.T) {
 	restored := a1.takeSnapshot()
 	s.runFor(time.Second)
 	s.requireWrite(a1, s.newPutOfC1(1))
-	summary := a1.process.node.GetView().GetSummary()
-	a1.syncedNodes, a1.syncedAt = summary.Nodes, summary.Floor.ToTime()
+	a1.syncConfiguration(a1)
 	s.isolateNodes("a1")
 	a1.restoreSnapshot(restored, true)
 	s.runFor(time.Second)
@@ -45,12 +46,46 @@ func TestRestoredVoterUsesItsSyncedNodes(t *testing.T) {
 	}
 }
 
-// resumeWithoutCatchingUp starts m with nodes in its configuration, and withholds the log and the node lists of its peers.
-func (s scenario) resumeWithoutCatchingUp(m *machine, nodes []*pb.Node, syncedAt time.Time) {
-	m.syncedNodes, m.syncedAt = nodes, syncedAt
+// syncConfiguration does what "node sync" does with the status of source.
+func (m *machine) syncConfiguration(source *machine) {
+	summary := source.process.node.GetView().GetSummary()
+	m.syncedRecord, m.syncedAt = summary.Trust, summary.Floor.ToTime()
+}
+
+func (s scenario) requireKeyOfC1(m *machine, keyByte byte) {
+	s.t.Helper()
+	if actual := findStatusOfC1(m).Node; !proto.Equal(actual, s.newEntryOfC1(keyByte)) {
+		s.t.Fatalf("%s has the peer keys %x for c1, expected only key %d", m.name, actual.PeerKeys, keyByte)
+	}
+}
+
+// runInServingFormats runs test in a cluster whose trust record has no generations yet, and in one where it has.
+func runInServingFormats(t *testing.T, test func(scenario)) {
+	for _, format := range []migration.Format{migration.Format4, migration.LatestFormat} {
+		t.Run(fmt.Sprint("format ", format), func(t *testing.T) {
+			s := newScenario(t, Options{Seed: 1, MaxFormat: format})
+			s.requireClusterFormat(format, s.machines...)
+			test(s)
+		})
+	}
+}
+
+// replaceC1WithoutA1 changes c1 from key 1 to key 2 while the process of a1 is down.
+func (s scenario) replaceC1WithoutA1() (a1, b1 *machine) {
+	a1, b1 = s.getMachine("a1"), s.getMachine("b1")
+	s.requireWrite(a1, s.newPutOfC1(1))
+	s.runFor(2 * time.Second)
+	a1.crashProcess()
+	s.runFor(failoverTimeout)
+	s.requireWrite(b1, s.newPutOfC1(2))
+	return a1, b1
+}
+
+// resumeWithoutCatchingUp starts m and withholds the log from it. Unless hearsRecords, it also withholds the records of its peers.
+func (s scenario) resumeWithoutCatchingUp(m *machine, hearsRecords bool) {
 	s.network.intercept = func(path link, envelope *wire.Envelope) bool {
-		if status := envelope.GetRecoveryStatus(); status != nil {
-			status.Nodes, status.NodesIndex, status.NodesTerm = nil, 0, 0
+		if status := envelope.GetRecoveryStatus(); status != nil && !hearsRecords {
+			status.Nodes, status.TrustRecord = nil, nil
 		}
 		return path.to == m.name && envelope.GetRaft() != nil
 	}
@@ -60,28 +95,82 @@ func (s scenario) resumeWithoutCatchingUp(m *machine, nodes []*pb.Node, syncedAt
 }
 
 func TestResumedVoterUsesItsSyncedNodesUntilItHasCaughtUp(t *testing.T) {
-	s := newScenario(t, Options{Seed: 1})
-	a1, b1 := s.getMachine("a1"), s.getMachine("b1")
-	s.requireWrite(a1, s.newPutOfC1(1))
-	s.runFor(2 * time.Second)
-	a1.crashProcess()
-	s.runFor(failoverTimeout)
-	s.requireWrite(b1, s.newPutOfC1(2))
-	// A restore or a data loss can leave the floor before the time of the file.
-	summary := b1.process.node.GetView().GetSummary()
-	s.resumeWithoutCatchingUp(a1, summary.Nodes, summary.Floor.ToTime().Add(time.Hour))
-	// The file omits the former key even during a rotation.
-	expected := s.newEntryOfC1(1)
-	expected.PeerKeys = append(expected.PeerKeys, s.newEntryOfC1(2).PeerKeys...)
-	if actual := findStatusOfC1(a1).Node; !proto.Equal(actual, expected) {
-		t.Errorf("before a1 has caught up, the entry of c1 is %v, expected the stored and the synced key", actual)
-	}
+	runInServingFormats(t, func(s scenario) {
+		a1, b1 := s.replaceC1WithoutA1()
+		a1.syncConfiguration(b1)
+		// The file can come from a history that a data loss has abandoned, and so appear newer than any later state.
+		a1.syncedRecord, a1.syncedAt = proto.CloneOf(a1.syncedRecord), a1.syncedAt.Add(time.Hour)
+		a1.syncedRecord.Generation *= 100
+		s.resumeWithoutCatchingUp(a1, false)
+		s.requireKeyOfC1(a1, 2)
 
-	s.network.intercept = nil
+		s.network.intercept = nil
+		s.requireReady(a1)
+		s.requireWrite(a1, s.newPutOfC1(3))
+		s.requireKeyOfC1(a1, 3)
+	})
+}
+
+func TestSyncWithinAClockOutageTakesEffect(t *testing.T) {
+	s := newScenario(t, Options{Seed: 1})
+	s.setAllWitnessFaults(witness.Fault{Mode: witness.ModeSilent})
+	s.runFor(failoverTimeout)
+	a1, b1 := s.replaceC1WithoutA1()
+	a1.syncConfiguration(b1)
+	s.resumeWithoutCatchingUp(a1, false)
+	s.requireKeyOfC1(a1, 2)
+}
+
+func TestOlderSyncedFileReadmitsNoKey(t *testing.T) {
+	runInServingFormats(t, func(s scenario) {
+		a1 := s.getMachine("a1")
+		s.requireWrite(a1, s.newPutOfC1(1))
+		a1.syncConfiguration(a1)
+		s.requireWrite(a1, s.newPutOfC1(2))
+		a1.crashProcess()
+		s.resumeWithoutCatchingUp(a1, false)
+		s.requireKeyOfC1(a1, 2)
+	})
+}
+
+func TestReturningVoterRefusesAReplacedKeyBeforeItHasCaughtUp(t *testing.T) {
+	runInServingFormats(t, func(s scenario) {
+		a1, _ := s.replaceC1WithoutA1()
+		s.resumeWithoutCatchingUp(a1, true)
+		s.requireKeyOfC1(a1, 2)
+	})
+}
+
+// Such a voter hears the leader, so it sends no probe.
+func TestVoterWithAStalledDiskRefusesAReplacedKey(t *testing.T) {
+	s := newScenario(t, Options{Seed: 1})
+	leader := s.getLeader()
+	stalled := s.getOthers(leader)[0]
+	s.requireWrite(leader, s.newPutOfC1(1))
+	stalled.process.minTaskDelay = time.Minute
+	s.network.intercept = func(_ link, envelope *wire.Envelope) bool { return envelope.GetRecoveryProbe() != nil }
+	s.requireWrite(leader, s.newPutOfC1(2))
+	s.runFor(time.Second)
+	s.requireKeyOfC1(stalled, 2)
+}
+
+func TestRecordOfALostHistoryOverridesNoLaterOne(t *testing.T) {
+	s := newScenario(t, Options{Seed: 1})
+	a1 := s.getMachine("a1")
+	snapshots := s.revokeAfterSnapshots(s.machines, time.Second)
+	for keyByte := range byte(5) {
+		s.requireWrite(a1, s.newPutOfC1(10+keyByte))
+	}
+	lostRecord := a1.getStatus().TrustRecord
+	s.runFor(time.Second)
+	for index, m := range s.machines {
+		m.restoreSnapshot(snapshots[index], false)
+	}
+	s.acceptDataLoss()
 	s.requireReady(a1)
-	s.requireWrite(a1, s.newPutOfC1(3))
-	if actual := findStatusOfC1(a1).Node; !proto.Equal(actual, s.newEntryOfC1(3)) {
-		t.Errorf("after a1 has caught up, the entry of c1 is %v, expected the replicated one", actual)
+	a1.process.node.AdoptTrustRecord(lostRecord)
+	if record := a1.getStatus().TrustRecord; record.GetGeneration() >= lostRecord.Generation {
+		t.Errorf("a1 uses generation %d of the lost history", record.GetGeneration())
 	}
 }
 
@@ -126,8 +215,7 @@ func TestSyncedNodesOverrideTheOlderDisksOfOtherVoters(t *testing.T) {
 	a1 := s.getMachine("a1")
 	snapshots := s.revokeAfterSnapshots(s.machines, time.Second)
 	s.requireWrite(a1, s.newPutOfC1(1))
-	summary := a1.process.node.GetView().GetSummary()
-	a1.syncedNodes, a1.syncedAt = summary.Nodes, summary.Floor.ToTime()
+	a1.syncConfiguration(a1)
 	for index, m := range s.machines {
 		m.restoreSnapshot(snapshots[index], true)
 	}

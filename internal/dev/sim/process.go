@@ -103,14 +103,14 @@ func (m *machine) startProcess() {
 		return
 	}
 	nodes := c.nodes
-	if m.syncedNodes != nil {
-		nodes = m.syncedNodes
+	if m.syncedRecord != nil {
+		nodes = m.syncedRecord.Nodes
 	}
 	p := &process{machine: m, disk: disk}
 	m.process = p
 	p.node = protocol.NewNode(protocol.NodeOptions{
 		Config: protocol.Config{
-			ClusterID: clusterID, Node: m.name, Nodes: nodes, NodesAsOf: m.syncedAt, Admins: []string{adminSubject},
+			ClusterID: clusterID, Node: m.name, Nodes: nodes, NodesAsOf: m.syncedAt, TrustRecord: m.syncedRecord, Admins: []string{adminSubject},
 			HasIndependentCallers: !c.options.CallersMayFreeze,
 			MayFreeze:             c.options.MayFreeze, DisableLeases: c.options.DisableLeases, MaxUncertainty: maxUncertainty, Logger: logger,
 			MaxFloorAge: c.options.MaxFloorAge, HasGenerationCounter: m.hasVMClock(),

@@ -34,10 +34,11 @@ func (s scenario) stageC1(holder *machine, credentialLifetime time.Duration) {
 	caller := newCaller(adminSubject)
 	caller.NotAfterUnixNanos = int64(s.getTrueTime().Add(credentialLifetime))
 	staged := &wire.StagedNode{Node: s.newEntryOfC1(2), ReplacedPeerKey: s.newEntryOfC1(1).PeerKeys[0], Caller: caller}
+	staged.ExpectedGeneration = holder.getStatus().GetTrustRecord().GetGeneration()
 	if failure := holder.process.node.StageNode(staged); failure != nil {
 		s.t.Fatal(failure)
 	}
-	if status := findStatusOfC1(holder); !proto.Equal(status.CommittedNode, s.newEntryOfC1(1)) {
+	if status := findStatusOfC1(holder); !status.Staged || !proto.Equal(status.CommittedNode, s.newEntryOfC1(1)) {
 		s.t.Fatalf("the status of c1 is %v, expected key 1 in committed_node", status)
 	}
 	s.runFor(2 * time.Second)
@@ -96,21 +97,59 @@ func TestStagedReplacementIsCommitted(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := newScenario(t, Options{Seed: 1})
-			s.requireWrite(s.machines[0], s.newPutOfC1(1))
-			stage(s)
-			s.network.healPartitions()
-			s.requireCondition("the commit of the replacement", func() bool {
-				return !slices.ContainsFunc(s.machines, func(m *machine) bool {
-					return !proto.Equal(membership.FindNode(m.process.node.GetView().GetSummary().Nodes, "c1"), s.newEntryOfC1(2))
-				})
+			runInServingFormats(t, func(s scenario) {
+				s.requireWrite(s.machines[0], s.newPutOfC1(1))
+				stage(s)
+				s.requireCommitOfC1()
 			})
-			s.runFor(time.Second)
-			if slices.ContainsFunc(s.machines[1].getStatus().Nodes, (*pb.NodeStatus).GetStaged) {
-				t.Error("a2 still has a staged replacement")
-			}
 		})
 	}
+}
+
+// requireCommitOfC1 heals the network, and requires that the replacement of stageC1 is committed.
+func (s scenario) requireCommitOfC1() {
+	s.network.healPartitions()
+	s.requireCondition("the commit of the replacement", func() bool {
+		return !slices.ContainsFunc(s.machines, func(m *machine) bool {
+			return !proto.Equal(membership.FindNode(m.process.node.GetView().GetSummary().Nodes, "c1"), s.newEntryOfC1(2))
+		})
+	})
+	s.runFor(time.Second)
+	if slices.ContainsFunc(s.machines[1].getStatus().Nodes, (*pb.NodeStatus).GetStaged) {
+		s.t.Error("a2 still has a staged replacement")
+	}
+}
+
+func TestPendingReplacementAppliesToItsMachineWhateverKeysThatHas(t *testing.T) {
+	s := newScenario(t, Options{Seed: 1})
+	s.requireWrite(s.machines[0], s.newPutOfC1(1))
+	s.isolateNodes("a1")
+	rotation := s.newPutOfC1(1)
+	node := rotation.GetPutNode().Node
+	node.PeerKeys = append(node.PeerKeys, s.newEntryOfC1(3).PeerKeys...)
+	s.requireWrite(s.getMachine("b1"), rotation)
+	s.requireWrite(s.getMachine("b1"), s.newPutOfC1(3))
+	s.stageC1(s.machines[0], time.Hour)
+	s.requireCommitOfC1()
+}
+
+// No node can tell which of the two replacements was requested first, and only the committed one was acknowledged.
+func TestPendingReplacementUndoesNoCommittedOneAndIsReportedAsRejected(t *testing.T) {
+	runInServingFormats(t, func(s scenario) {
+		a1 := s.machines[0]
+		s.requireWrite(a1, s.newPutOfC1(1))
+		s.isolateNodes("a1")
+		s.requireWrite(s.getMachine("b1"), s.newPutOfC1(3))
+		s.stageC1(a1, time.Hour)
+		s.network.healPartitions()
+		s.runFor(failoverTimeout)
+		for _, m := range s.machines {
+			s.requireKeyOfC1(m, 3)
+		}
+		if status := findStatusOfC1(a1); status.Staged || !proto.Equal(status.RejectedNode, s.newEntryOfC1(2)) {
+			s.t.Errorf("the status of c1 is %v, expected key 2 in rejected_node", status)
+		}
+	})
 }
 
 func TestDataLossKeepsTheNewerOfTheSyncedAndTheStoredNodes(t *testing.T) {
@@ -120,8 +159,8 @@ func TestDataLossKeepsTheNewerOfTheSyncedAndTheStoredNodes(t *testing.T) {
 			a1, b2 := s.getMachine("a1"), s.getMachine("b2")
 			changeC1 := func(keyByte byte, isSynced bool) {
 				s.requireWrite(a1, s.newPutOfC1(keyByte))
-				if summary := a1.process.node.GetView().GetSummary(); isSynced {
-					b2.syncedNodes, b2.syncedAt = summary.Nodes, summary.Floor.ToTime()
+				if isSynced {
+					b2.syncConfiguration(a1)
 				}
 				s.runFor(time.Second)
 			}

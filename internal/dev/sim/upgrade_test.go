@@ -132,8 +132,7 @@ func TestDataLossKeepsTheSyncedNodesOverDisksOfFormat3(t *testing.T) {
 	s.requireReady(s.machines...)
 	s.runFor(time.Second)
 	s.requireWrite(a1, s.newPutOfC1(1))
-	summary := a1.process.node.GetView().GetSummary()
-	a1.syncedNodes, a1.syncedAt = summary.Nodes, summary.Floor.ToTime()
+	a1.syncConfiguration(a1)
 	s.getMachine("a3").killProcess()
 	s.runFor(savedMarkInterval + time.Second)
 	s.machines = voters

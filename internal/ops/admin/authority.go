@@ -5,6 +5,7 @@ import (
 	"crypto/x509"
 	"encoding/hex"
 	"fmt"
+	"slices"
 	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
@@ -27,7 +28,14 @@ func (c *Cluster) RetireAuthority(ctx context.Context, minIdleDuration time.Dura
 		return err
 	}
 	return c.Files.RetireAuthority(statuses, minIdleDuration, func(authority *x509.Certificate) error {
-		return c.sendRetirement(ctx, authority)
+		if !slices.ContainsFunc(statuses, hasTrustRecord) {
+			return c.sendRetirement(ctx, authority, nil)
+		}
+		retirement, err := c.Files.SignPreviousAuthorityRetirement()
+		if err != nil {
+			return err
+		}
+		return c.sendRetirement(ctx, authority, &pb.ServerKeyChange{Retirements: []*pb.ServerKeyRetirement{retirement}})
 	})
 }
 
@@ -35,12 +43,12 @@ func (c *Cluster) RetireAuthority(ctx context.Context, minIdleDuration time.Dura
 func (c *Cluster) RetireOtherAuthority(ctx context.Context, certificateFile string, minIdleDuration time.Duration) error {
 	statuses, _ := c.CollectEveryStatus(ctx)
 	return c.Files.RetireOtherAuthority(certificateFile, statuses, minIdleDuration, func(authority *x509.Certificate) error {
-		return c.sendRetirement(ctx, authority)
+		return c.sendRetirement(ctx, authority, nil)
 	})
 }
 
-func (c *Cluster) sendRetirement(ctx context.Context, authority *x509.Certificate) error {
-	request := &pb.RetireAuthorityRequest{KeyFingerprint: hex.EncodeToString(pki.GetKeyFingerprint(authority))}
+func (c *Cluster) sendRetirement(ctx context.Context, authority *x509.Certificate, serverKeys *pb.ServerKeyChange) error {
+	request := &pb.RetireAuthorityRequest{KeyFingerprint: hex.EncodeToString(pki.GetKeyFingerprint(authority)), ServerKeys: serverKeys}
 	if _, err := c.Client.RetireAuthority(ctx, request); err != nil {
 		return fmt.Errorf("retire the authority %q: %w", authority.Subject, err)
 	}

@@ -39,12 +39,16 @@ type fakeReplica struct {
 	refusesStatus atomic.Bool
 	stagedNode    atomic.Pointer[pb.Node]
 	expectedNode  atomic.Pointer[pb.Node]
+	// expectedGeneration and serverKeys are those of the latest request.
+	expectedGeneration atomic.Uint64
+	serverKeys         atomic.Pointer[pb.ServerKeyChange]
 	// stagedNodesByKey has the latest entry of StageNode for each replaced_peer_key.
 	stagedNodesByKey sync.Map
 }
 
 func (r *fakeReplica) StageNode(_ context.Context, request *pb.StageNodeRequest) (*pb.StageNodeResponse, error) {
 	r.stagedNode.Store(request.GetNode())
+	r.recordChange(request.GetExpectedGeneration(), request.GetServerKeys())
 	r.stagedNodesByKey.Store(string(request.GetReplacedPeerKey()), request.GetNode())
 	return &pb.StageNodeResponse{}, nil
 }
@@ -66,13 +70,15 @@ func (r *fakeReplica) PutNode(_ context.Context, request *pb.PutNodeRequest) (*p
 	defer r.mutex.Unlock()
 	r.putNodes = append(r.putNodes, request.GetNode())
 	r.expectedNode.Store(request.GetExpectedNode())
+	r.recordChange(request.GetExpectedGeneration(), request.GetServerKeys())
 	if r.refusesWrites.Load() {
 		return nil, status.Error(codes.PermissionDenied, "refusesWrites is set")
 	}
 	return &pb.WriteResult{Index: 1}, nil
 }
 
-func (r *fakeReplica) RemoveNode(context.Context, *pb.RemoveNodeRequest) (*pb.WriteResult, error) {
+func (r *fakeReplica) RemoveNode(_ context.Context, request *pb.RemoveNodeRequest) (*pb.WriteResult, error) {
+	r.recordChange(request.GetExpectedGeneration(), request.GetServerKeys())
 	return &pb.WriteResult{Index: 1}, nil
 }
 
@@ -138,4 +144,9 @@ func serveReplica(t *testing.T, replica *fakeReplica, listeners []net.Listener) 
 func (r *fakeReplica) AcceptDataLoss(context.Context, *pb.AcceptDataLossRequest) (*pb.AcceptDataLossResponse, error) {
 	r.staleStatus.Store(nil)
 	return &pb.AcceptDataLossResponse{}, nil
+}
+
+func (r *fakeReplica) recordChange(expectedGeneration uint64, serverKeys *pb.ServerKeyChange) {
+	r.expectedGeneration.Store(expectedGeneration)
+	r.serverKeys.Store(serverKeys)
 }

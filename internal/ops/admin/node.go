@@ -12,8 +12,8 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/config"
+	"polaris.example/grantd/internal/model/trust"
 	"polaris.example/grantd/internal/ops/deployment"
-	"polaris.example/grantd/internal/state/tables"
 )
 
 // AddNode writes the directory of a new check replica at address, and admits it.
@@ -38,7 +38,7 @@ func (c *Cluster) AddNode(ctx context.Context, request NodeRequest, site, addres
 		if err != nil || request.OperationID == "" || !proto.Equal(existing, entry.ToProto()) {
 			return nil, fmt.Errorf("the cluster already has a node %q", request.Name)
 		}
-		return change.putNode(ctx, existing)
+		return change.putNode(ctx, existing, "")
 	}
 	movedDirectory, addError := c.Files.AddPendingCheckReplica(spec, change.status.GetClusterId())
 	if movedDirectory != "" {
@@ -57,7 +57,7 @@ func (c *Cluster) AddNode(ctx context.Context, request NodeRequest, site, addres
 		return nil, addError
 	}
 	change.previous = &pb.Node{}
-	return change.putNode(ctx, entry.ToProto())
+	return change.putNode(ctx, entry.ToProto(), c.Files.GetNodeDirectory(request.Name))
 }
 
 // RemoveNode removes a check replica.
@@ -66,7 +66,13 @@ func (c *Cluster) RemoveNode(ctx context.Context, request NodeRequest) (*NodeRes
 	if err != nil {
 		return nil, err
 	}
-	removal := &pb.RemoveNodeRequest{OperationId: request.OperationID, Name: request.Name}
+	if err := change.retireMachineKeys(); err != nil {
+		return nil, err
+	}
+	removal := &pb.RemoveNodeRequest{OperationId: request.OperationID, Name: request.Name, ExpectedGeneration: change.expectedGeneration}
+	if removal.ServerKeys, err = change.newServerKeyChange(""); err != nil {
+		return nil, err
+	}
 	write, err := c.Client.RemoveNode(ctx, removal)
 	if err != nil {
 		return nil, &WriteError{removal.GetOperationId(), err}
@@ -76,7 +82,7 @@ func (c *Cluster) RemoveNode(ctx context.Context, request NodeRequest) (*NodeRes
 	if write.GetIndex() > change.status.GetAppliedIndex() {
 		change.nodes = slices.DeleteFunc(change.nodes, func(node *pb.Node) bool { return node.GetName() == request.Name })
 	}
-	return change.finishChange(write)
+	return change.finishChange(ctx, write)
 }
 
 // ReplaceNode gives a node's name to a new machine with new keys, whose files it writes
@@ -97,9 +103,17 @@ func (c *Cluster) ReplaceNode(ctx context.Context, request NodeRequest, address,
 	if err := change.adoptSettings(spec); err != nil {
 		return nil, err
 	}
+	saved, err := deployment.LoadSavedNode(outputDirectory, request.OperationID, request.Name)
+	if err := cmp.Or(err, change.retireMachineKeys()); err != nil {
+		return nil, err
+	}
+	if saved != nil && saved.IsStaged && trust.SharesPeerKey(saved.Node, change.previous) {
+		change.result.Write = &pb.WriteResult{Index: change.status.GetAppliedIndex(), TimeFloor: change.status.GetTimeFloor()}
+		return &change.result, nil
+	}
 	writeFiles := func() (*pb.Node, error) { return c.Files.WriteReplacement(spec, outputDirectory) }
 	if !isServing(change.status) {
-		return change.stageReplacement(ctx, node, outputDirectory, writeFiles)
+		return change.stageReplacement(ctx, outputDirectory, writeFiles)
 	}
 	if err := requireMajorityWithout(node, change.status); err != nil {
 		return nil, err
@@ -159,7 +173,8 @@ func (c *Cluster) RetireNodeKeys(ctx context.Context, request NodeRequest) (*Nod
 	}
 	node.PeerKeys = node.PeerKeys[len(node.PeerKeys)-1:]
 	node.WitnessKeys = node.WitnessKeys[len(node.WitnessKeys)-1:]
-	return change.putNode(ctx, node)
+	change.retireEarlierServerKeys(ctx, node)
+	return change.putNode(ctx, node, "")
 }
 
 // SyncConfigFiles writes the cluster's current nodes into the configuration files at paths.
@@ -169,12 +184,8 @@ func (c *Cluster) SyncConfigFiles(ctx context.Context, paths []string) error {
 		return err
 	}
 	for _, path := range paths {
-		if err := deployment.RecordNodesInConfig(path, change.status.GetClusterId(), change.nodes); err != nil {
+		if err := deployment.RecordNodesInConfig(path, change.status.GetClusterId(), change.nodes, change.record); err != nil {
 			return err
-		}
-		// Until format 4, a node can return to a release that does not know the field.
-		if change.status.GetClusterFormat() < uint32(tables.Format4) {
-			continue
 		}
 		err := config.UpdateFile(path, func(nodeConfig *config.Config) error {
 			nodeConfig.NodesAsOf = change.status.GetTimeFloor().AsTime()

@@ -11,9 +11,11 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/client"
+	"polaris.example/grantd/internal/config"
+	"polaris.example/grantd/internal/model/trust"
 	"polaris.example/grantd/internal/ops/deployment"
 	"polaris.example/grantd/internal/protocol/membership"
-	"polaris.example/grantd/internal/state/tables"
+	"polaris.example/grantd/internal/protocol/trustsync"
 )
 
 // NodeRequest identifies a change of one node.
@@ -33,6 +35,7 @@ func (r NodeRequest) newNodeSpec(site, address string) (deployment.NodeSpec, err
 
 // NodeResult describes a change that the cluster has accepted.
 type NodeResult struct {
+	// Write is nil while the change is pending.
 	Write       *pb.WriteResult
 	OperationID string
 	// Host is the machine of an added or replaced node.
@@ -65,10 +68,19 @@ type nodeChange struct {
 	result     NodeResult
 	// previous is the committed entry that the change has read. AddNode sets an empty one, which requires that there is none.
 	previous *pb.Node
+	// record is the newest committed trust record that is known, or nil.
+	record *pb.TrustRecord
+	// expectedGeneration is that of the record that the first attempt read. It is 0 in a retry
+	// that has not saved it, so that the cluster compares the time of the operation ID instead.
+	expectedGeneration uint64
+	retiredServerKeys  [][]byte
 }
 
 func (c *Cluster) newNodeChange(request NodeRequest, status *pb.GetStatusResponse) *nodeChange {
 	change := &nodeChange{cluster: c, name: request.Name, status: status, result: NodeResult{OperationID: request.OperationID}}
+	if change.record = status.GetTrustRecord(); request.OperationID == "" {
+		change.expectedGeneration = change.record.GetGeneration()
+	}
 	for _, node := range status.GetNodes() {
 		change.nodes = append(change.nodes, node.GetNode())
 		if node.GetNode().GetName() == request.Name {
@@ -135,20 +147,45 @@ func (c *Cluster) beginNodeCreation(ctx context.Context, request NodeRequest) (*
 	if len(statuses) == 0 {
 		return nil, reports[0].Err
 	}
-	status := selectNewestStatus(statuses)
-	if isServing(status) {
-		var err error
-		if status, err = c.readCurrentStatus(ctx, responders); err != nil {
-			return nil, err
-		}
+	if !slices.ContainsFunc(statuses, isServing) {
+		return c.beginChangeWithoutQuorum(ctx, request, responders, statuses)
+	}
+	status, err := c.readCurrentStatus(ctx, responders)
+	if err != nil {
+		return nil, err
 	}
 	change := c.newNodeChange(request, status)
 	change.responders, change.statuses = responders, statuses
-	if !isServing(change.status) {
-		// The template may be newer than this list.
-		return change, nil
-	}
 	return change, change.recordNodes()
+}
+
+// beginChangeWithoutQuorum uses the newest record of the directory and of statuses, which is parallel to responders.
+func (c *Cluster) beginChangeWithoutQuorum(
+	ctx context.Context, request NodeRequest, responders []Target, statuses []*pb.GetStatusResponse,
+) (*nodeChange, error) {
+	// These nodes cannot know that the operator's credential is still valid, so only a new certificate gets their settings.
+	err := c.Files.UseTemporaryCredentials(trustsync.StagingSubject, func(credentials config.Credentials) error {
+		stager, err := c.copyWithCredentials(credentials)
+		if err != nil {
+			return err
+		}
+		for index, report := range stager.collectStatuses(ctx, responders) {
+			statuses[index] = cmp.Or(report.Status, statuses[index])
+		}
+		return nil
+	})
+	record, recordError := c.Files.LoadTrustRecord()
+	if err := cmp.Or(err, recordError); err != nil {
+		return nil, err
+	}
+	for _, status := range statuses {
+		if trust.IsNewer(status.GetTrustRecord(), record) {
+			record = status.GetTrustRecord()
+		}
+	}
+	change := c.newNodeChange(request, selectNewestStatus(statuses))
+	change.responders, change.statuses, change.record = responders, statuses, record
+	return change, nil
 }
 
 // adoptSettings gives the template the settings of the running nodes, before the directory of the node spec is written.
@@ -166,7 +203,7 @@ func (c *nodeChange) recordNodes() error {
 	if !c.cluster.Files.HasTemplate() {
 		return nil
 	}
-	if err := c.cluster.Files.RecordNodes(c.status.GetClusterId(), c.nodes); err != nil {
+	if err := c.cluster.Files.RecordNodes(c.status.GetClusterId(), c.nodes, c.record); err != nil {
 		return err
 	}
 	return c.cluster.Files.MarkNodesAdmitted(c.nodes)
@@ -190,11 +227,14 @@ func (c *nodeChange) setNode(node *pb.Node) {
 	}
 }
 
-// putNode replicates node's entry.
-func (c *nodeChange) putNode(ctx context.Context, node *pb.Node) (*NodeResult, error) {
-	request := &pb.PutNodeRequest{OperationId: c.result.OperationID, Node: node}
-	if c.status.GetClusterFormat() >= uint32(tables.Format4) {
-		request.ExpectedNode = c.previous
+// putNode replicates node's entry. directory, unless empty, has the node's new files.
+func (c *nodeChange) putNode(ctx context.Context, node *pb.Node, directory string) (*NodeResult, error) {
+	serverKeys, err := c.newServerKeyChange(directory)
+	if err != nil {
+		return nil, err
+	}
+	request := &pb.PutNodeRequest{
+		OperationId: c.result.OperationID, Node: node, ExpectedNode: c.previous, ExpectedGeneration: c.expectedGeneration, ServerKeys: serverKeys,
 	}
 	write, err := c.cluster.Client.PutNode(ctx, request)
 	c.result.OperationID = request.GetOperationId()
@@ -205,7 +245,7 @@ func (c *nodeChange) putNode(ctx context.Context, node *pb.Node) (*NodeResult, e
 	if write.GetIndex() > c.status.GetAppliedIndex() {
 		c.setNode(node)
 	}
-	return c.finishChange(write)
+	return c.finishChange(ctx, write)
 }
 
 // loadOrWriteFiles returns the entry that writeFiles returns after it has created outputDirectory. A retry of
@@ -218,17 +258,20 @@ func (c *nodeChange) loadOrWriteFiles(
 		return nil, false, err
 	}
 	if saved != nil {
-		c.previous = cmp.Or(saved.Previous, c.previous)
+		c.previous, c.expectedGeneration = cmp.Or(saved.Previous, c.previous), saved.Generation
 		return saved.Node, true, nil
 	}
 	if node, err = writeFiles(); err != nil {
 		return nil, false, err
 	}
+	c.expectedGeneration = c.record.GetGeneration()
 	return node, false, c.saveNode(outputDirectory, node)
 }
 
 func (c *nodeChange) saveNode(outputDirectory string, node *pb.Node) error {
-	return deployment.SaveNode(outputDirectory, &deployment.SavedNode{OperationID: c.result.OperationID, Node: node, Previous: c.previous})
+	return deployment.SaveNode(outputDirectory, &deployment.SavedNode{
+		OperationID: c.result.OperationID, Node: node, Previous: c.previous, Generation: c.expectedGeneration, IsStaged: !isServing(c.status),
+	})
 }
 
 // putNodeWithFiles is putNode for the result of loadOrWriteFiles.
@@ -242,7 +285,7 @@ func (c *nodeChange) putNodeWithFiles(
 		return nil, err
 	}
 	hasOperationID := c.result.OperationID != ""
-	result, err := c.putNode(ctx, node)
+	result, err := c.putNode(ctx, node, outputDirectory)
 	if !hasOperationID {
 		// The SDK has chosen one.
 		err = errors.Join(err, c.saveNode(outputDirectory, node))
@@ -250,7 +293,15 @@ func (c *nodeChange) putNodeWithFiles(
 	return result, err
 }
 
-func (c *nodeChange) finishChange(write *pb.WriteResult) (*NodeResult, error) {
+func (c *nodeChange) finishChange(ctx context.Context, write *pb.WriteResult) (*NodeResult, error) {
+	if hasTrustRecord(c.status) && c.cluster.Files.HasTemplate() {
+		ctx, cancel := context.WithTimeout(ctx, c.cluster.getCallTimeout()/2)
+		defer cancel()
+		// The change can have disconnected the only target. The directory then gets the record from the next command.
+		if status, err := c.cluster.readCurrentStatus(ctx, c.cluster.Targets); err == nil {
+			c.record = status.GetTrustRecord()
+		}
+	}
 	if err := c.recordNodes(); err != nil {
 		return nil, fmt.Errorf("the cluster made the change, but its directory was not updated: %w", err)
 	}

@@ -5,12 +5,14 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/base/testutil"
+	"polaris.example/grantd/internal/model/trust"
 	"polaris.example/grantd/internal/ops/deployment"
 	"polaris.example/grantd/internal/protocol/membership"
 	"polaris.example/grantd/internal/protocol/recovery"
@@ -130,14 +132,60 @@ func TestAddNodeReusesOnlyTheKeysOfAnUnfinishedAttempt(t *testing.T) {
 	testutil.RequireEqual(t, "a later node has the same key", addNode("") == firstKey, false)
 }
 
-func TestAddNodeExpectsNoEntryFromFormat4(t *testing.T) {
-	for format, expected := range map[uint32]*pb.Node{3: nil, 4: {}} {
-		cluster, replica := startFakeCluster(t, func(status *pb.GetStatusResponse) { status.ClusterFormat = format })
-		_, err := runNodeChange(t, cluster, "add", NodeRequest{Name: "r1"}, "")
-		testutil.RequireNoError(t, err)
-		if actual := replica.expectedNode.Load(); !proto.Equal(actual, expected) {
-			t.Errorf("expected_node in format %d = %v, expected %v", format, actual, expected)
-		}
+func TestAddNodeExpectsNoEntry(t *testing.T) {
+	cluster, replica := startFakeCluster(t, keepStatus)
+	_, err := runNodeChange(t, cluster, "add", NodeRequest{Name: "r1"}, "")
+	testutil.RequireNoError(t, err)
+	if actual := replica.expectedNode.Load(); !proto.Equal(actual, &pb.Node{}) {
+		t.Errorf("expected_node = %v, expected an empty message", actual)
+	}
+}
+
+// addTrustRecord gives a1 the server keys "shared", which a2 has too, "old" and "new".
+func addTrustRecord(status *pb.GetStatusResponse) {
+	status.ClusterFormat = 5
+	status.TrustRecord = &pb.TrustRecord{Generation: 7, Machines: []*pb.TrustRecord_Machine{
+		{Node: "a1", ServerKeys: [][]byte{[]byte("shared"), []byte("old"), []byte("new")}}, {Node: "a2", ServerKeys: [][]byte{[]byte("shared")}},
+	}}
+}
+
+func TestEveryNodeChangeExpectsItsGenerationAndRetiresOnlyEndedServerKeys(t *testing.T) {
+	for subcommand, expectedKeys := range map[string]string{
+		"add": "", "move": "", "rotate": "", "retire-keys": "old", "replace": "old new", "remove": "old new",
+	} {
+		t.Run(subcommand, func(t *testing.T) {
+			cluster, replica := startFakeCluster(t, addTrustRecord)
+			request := NodeRequest{Name: "a1"}
+			if subcommand == "add" {
+				request.Name = "r1"
+			}
+			_, err := runNodeChange(t, cluster, subcommand, request, filepath.Join(t.TempDir(), "output"))
+			testutil.RequireNoError(t, err)
+			testutil.RequireEqual(t, "expected_generation", replica.expectedGeneration.Load(), 7)
+			sent := &pb.TrustRecord{Retirements: replica.serverKeys.Load().GetRetirements()}
+			for _, key := range []string{"shared", "old", "new"} {
+				testutil.RequireEqual(t, "the retirement of "+key, trust.IsServerKeyRetired(sent, []byte(key)), strings.Contains(expectedKeys, key))
+			}
+			testutil.RequireEqual(t, "unsigned keys", len(trust.ListUnsignedKeys(sent)), 0)
+		})
+	}
+}
+
+func TestRetirementWithoutTheAuthoritysKeyIsSignedByTheNextChange(t *testing.T) {
+	cluster, replica := startFakeCluster(t, addTrustRecord)
+	cluster.Files = deployment.Deployment(t.TempDir())
+	result, err := runNodeChange(t, cluster, "remove", NodeRequest{Name: "a1"}, "")
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, "a note names ca.key", strings.Contains(strings.Join(result.Notes, ""), "ca.key"), true)
+
+	cluster, laterReplica := startFakeCluster(t, func(status *pb.GetStatusResponse) {
+		status.ClusterFormat, status.TrustRecord = 5, &pb.TrustRecord{Generation: 8, Retirements: replica.serverKeys.Load().GetRetirements()}
+	})
+	_, err = runNodeChange(t, cluster, "retire-keys", NodeRequest{Name: "b1"}, "")
+	testutil.RequireNoError(t, err)
+	sent := &pb.TrustRecord{Retirements: laterReplica.serverKeys.Load().GetRetirements()}
+	if !trust.IsServerKeyRetired(sent, []byte("new")) || len(trust.ListUnsignedKeys(sent)) > 0 {
+		t.Errorf("the retirements are %v, expected a signed one of the removed node's keys", sent)
 	}
 }
 
@@ -204,14 +252,30 @@ func TestStagedReplacementCoversTheKeysThatOnlyTheTemplateHas(t *testing.T) {
 	})
 	committed, err := cluster.Files.LoadTemplateNodes()
 	testutil.RequireNoError(t, err)
-	// The nodes lose the first replacement of c1.
-	for _, name := range []string{"c1", "b2", "c1"} {
+	for _, name := range []string{"c1", "b2"} {
 		_, err := cluster.ReplaceNode(t.Context(), NodeRequest{Name: name}, "new-"+name+".invalid", filepath.Join(t.TempDir(), "output"))
 		testutil.RequireNoError(t, err)
 		staged, _ := replica.stagedNodesByKey.Load(string(membership.FindNode(committed, name).PeerKeys[0]))
 		if actual, _ := staged.(*pb.Node); !proto.Equal(actual, replica.stagedNode.Load()) {
 			t.Fatalf("the committed key of %s is replaced by %v, expected %v", name, actual, replica.stagedNode.Load())
 		}
+	}
+}
+
+func TestEveryStagedReplacementExpectsTheGenerationThatOnlyTheTemplateHas(t *testing.T) {
+	cluster, replica := startFakeCluster(t, func(status *pb.GetStatusResponse) {
+		addTrustRecord(status)
+		status.Phase = recovery.PhaseRecovering
+	})
+	nodes, err := cluster.Files.LoadTemplateNodes()
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, cluster.Files.RecordNodes(replica.status.ClusterId, nodes, &pb.TrustRecord{Generation: 9, Nodes: nodes}))
+	// The nodes lose the first replacement of c1.
+	for _, name := range []string{"c1", "b2", "c1"} {
+		result, err := cluster.ReplaceNode(t.Context(), NodeRequest{Name: name}, "new-"+name+".invalid", filepath.Join(t.TempDir(), "output"))
+		testutil.RequireNoError(t, err)
+		testutil.RequireEqual(t, "the change is pending", result.Write == nil, true)
+		testutil.RequireEqual(t, "expected_generation", replica.expectedGeneration.Swap(0), 9)
 	}
 }
 

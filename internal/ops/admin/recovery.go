@@ -234,7 +234,7 @@ func (c *Cluster) AcceptGrants(ctx context.Context, request *pb.AcceptGrantsRequ
 		return nil, err
 	}
 	for _, authority := range retired {
-		if err := c.sendRetirement(ctx, authority); err != nil {
+		if err := c.sendRetirement(ctx, authority, nil); err != nil {
 			return nil, err
 		}
 	}

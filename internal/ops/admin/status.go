@@ -57,12 +57,15 @@ func omitFormerNodes(reports []StatusReport) []StatusReport {
 	})
 }
 
-// CollectEveryStatus returns the status of each node that answers, and an error that names the others.
+// CollectEveryStatus returns the full status of each node that gives it, and an error that names the others.
 func (c *Cluster) CollectEveryStatus(ctx context.Context) (statuses []*pb.GetStatusResponse, err error) {
 	for _, report := range c.CollectClusterStatuses(ctx) {
-		if report.Err != nil {
+		switch {
+		case report.Err != nil:
 			err = errors.Join(err, fmt.Errorf("node %q gives no status: %w", report.GetName(), report.Err))
-		} else {
+		case report.Status.GetDetailsWithheld():
+			err = errors.Join(err, fmt.Errorf("node %q gives no full status until it has caught up with a quorum", report.GetName()))
+		default:
 			statuses = append(statuses, report.Status)
 		}
 	}

@@ -106,6 +106,10 @@ func RunReplica(ctx context.Context, options ReplicaOptions) (err error) {
 	settings.DevConsole = options.DevConsole
 	logger := newLogger(options.LogOutput, "replica", settings.Node)
 	logger.Info("starting", "version", version.Get(), "cluster_id", settings.ClusterID)
+	trustRecord, err := settings.DecodeTrustRecord()
+	if err != nil {
+		return fmt.Errorf("%s: %w", options.ConfigFile, err)
+	}
 	peerKey, err := pki.LoadEd25519Key(settings.PeerKeyFile)
 	if err != nil {
 		return err
@@ -149,7 +153,7 @@ func RunReplica(ctx context.Context, options ReplicaOptions) (err error) {
 			ClusterID: settings.ClusterID, Node: settings.Node, Nodes: settings.GetNodes(), Admins: settings.Admins,
 			HasIndependentCallers: settings.IndependentCallers,
 			MayFreeze:             settings.HostClock == config.HostClockMayFreeze, DisableLeases: settings.DisableLeases,
-			NodesAsOf:              settings.NodesAsOf,
+			NodesAsOf: settings.NodesAsOf, TrustRecord: trustRecord,
 			SnapshotsNeverRestored: settings.MaxUnconfirmedOutage != nil, SavedMarkBeyondRestore: settings.SavedMarkBeyondRestore,
 			MaxUncertainty: time.Duration(settings.MaxClockUncertainty), MaxFloorAge: settings.GetMaxUnconfirmedOutage(), Logger: logger,
 			HasGenerationCounter: generation != nil,
@@ -180,6 +184,7 @@ func RunReplica(ctx context.Context, options ReplicaOptions) (err error) {
 	if err != nil {
 		return err
 	}
+	go followTrustRecord(ctx, options.ConfigFile, replicaOptions.Config, backend)
 	return serveReplica(ctx, backend, checkProcess, settings, logger)
 }
 

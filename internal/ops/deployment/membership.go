@@ -11,7 +11,7 @@ import (
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/config"
 	"polaris.example/grantd/internal/pki"
-	"polaris.example/grantd/internal/protocol/membership"
+	"polaris.example/grantd/internal/protocol/trustsync"
 )
 
 // HasTemplate reports whether d is the output of Create, and not only a client's copy of the description.
@@ -20,9 +20,24 @@ func (d Deployment) HasTemplate() bool {
 	return err == nil
 }
 
+// LoadTemplateNodes returns the nodes of the template, which include the pending replacements.
+func (d Deployment) LoadTemplateNodes() ([]*pb.Node, error) {
+	base, err := d.loadTemplate()
+	return base.GetNodes(), err
+}
+
+// LoadTrustRecord returns the last committed record that a command has read with this directory, or nil.
+func (d Deployment) LoadTrustRecord() (*pb.TrustRecord, error) {
+	if !d.HasTemplate() {
+		return nil, nil
+	}
+	record, _, err := config.LoadTrustRecord(d.joinPath(templateFileName))
+	return record, err
+}
+
 // RecordNodes writes the current nodes of the cluster with clusterID into the template and the description.
-func (d Deployment) RecordNodes(clusterID string, nodes []*pb.Node) error {
-	if err := RecordNodesInConfig(d.joinPath(templateFileName), clusterID, nodes); err != nil {
+func (d Deployment) RecordNodes(clusterID string, nodes []*pb.Node, record *pb.TrustRecord) error {
+	if err := RecordNodesInConfig(d.joinPath(templateFileName), clusterID, nodes, record); err != nil {
 		return err
 	}
 	var description config.Description
@@ -49,8 +64,8 @@ func (d Deployment) RecordNodes(clusterID string, nodes []*pb.Node) error {
 	return config.WriteJSON(d.GetDescriptionPath(), description)
 }
 
-// RecordNodesInConfig replaces the nodes in the configuration file at path, which must belong to clusterID.
-func RecordNodesInConfig(path, clusterID string, nodes []*pb.Node) error {
+// RecordNodesInConfig replaces the nodes and the trust record in the configuration file at path, which must belong to clusterID.
+func RecordNodesInConfig(path, clusterID string, nodes []*pb.Node, record *pb.TrustRecord) error {
 	return config.UpdateFile(path, func(nodeConfig *config.Config) error {
 		if nodeConfig.ClusterID != clusterID {
 			return fmt.Errorf("%s: cluster_id is %q, but the cluster's is %q", path, nodeConfig.ClusterID, clusterID)
@@ -62,7 +77,12 @@ func RecordNodesInConfig(path, clusterID string, nodes []*pb.Node) error {
 		if _, found := nodeConfig.FindNode(nodeConfig.Node); !found && nodeConfig.Node != "" {
 			return fmt.Errorf("%s: the cluster has no node %q", path, nodeConfig.Node)
 		}
-		return nil
+		// Until cluster format 5, a node can return to version 0.4.0, which refuses the field.
+		if record.GetGeneration() == 0 {
+			nodeConfig.TrustRecord = nil
+			return nil
+		}
+		return nodeConfig.SetTrustRecord(record)
 	})
 }
 
@@ -90,7 +110,7 @@ func (d Deployment) SignReplacement(request *pb.StageNodeRequest) error {
 	if err := errors.Join(templateError, err); err != nil {
 		return err
 	}
-	request.Signature, err = authority.SignStatement(membership.FormatStageStatement(base.ClusterID, request))
+	request.Signature, err = authority.SignStatement(trustsync.FormatStageStatement(base.ClusterID, request))
 	return err
 }
 

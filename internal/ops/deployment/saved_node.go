@@ -17,6 +17,10 @@ type SavedNode struct {
 	Node        *pb.Node `json:"node"`
 	// Previous is the entry that the first attempt read.
 	Previous *pb.Node `json:"previous,omitempty"`
+	// Generation is that of the trust record that the first attempt read.
+	Generation uint64 `json:"generation,omitempty"`
+	// IsStaged is true if the first attempt had no quorum, so that a leader commits it under another operation ID.
+	IsStaged bool `json:"is_staged,omitempty"`
 }
 
 // SaveNode records that the files in outputDirectory belong to saved.

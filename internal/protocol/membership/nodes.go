@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"slices"
 
 	pb "polaris.example/grantd/api/grantdv1"
@@ -42,4 +43,9 @@ func ListVoterNames(nodes []*pb.Node) []string {
 	}
 	slices.Sort(names)
 	return names
+}
+
+// GetCommittedNode returns the entry that the cluster's state has for the node of status.
+func GetCommittedNode(status *pb.NodeStatus) *pb.Node {
+	return cmp.Or(status.GetCommittedNode(), status.GetNode())
 }

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/model/trust"
 	"polaris.example/grantd/internal/pki"
 	"polaris.example/grantd/internal/state/access"
 	"polaris.example/grantd/internal/wire"
@@ -108,15 +109,33 @@ func (t *TrustStore) ListAuthorities(policy *access.Policy, caller *wire.Caller)
 	return statuses
 }
 
-// ListIssuers returns the authorities that are not retired and may name subject.
-func (t *TrustStore) ListIssuers(access *access.Policy, subject string) (certificates []*x509.Certificate) {
+// ListIssuers returns the authorities that may name subject, and that neither policy nor record refuses.
+func (t *TrustStore) ListIssuers(policy *access.Policy, record *pb.TrustRecord, subject string) (certificates []*x509.Certificate) {
 	current := t.authorities.Load()
 	for index, authority := range current.trusted {
-		if authority.Subjects.MatchesName(subject) && !current.isRetired(access, index) {
+		ancestors := current.ancestorKeys[index]
+		issued := &wire.Caller{
+			IssuerKeyFingerprints: append(
+				[][]byte{pki.GetKeyFingerprint(authority.Certificate)},
+				ancestors...),
+			AncestorCount: uint32(len(ancestors)),
+		}
+		if authority.Subjects.MatchesName(subject) && !current.isRetired(policy, index) && access.CheckAuthority(record, issued) == nil {
 			certificates = append(certificates, authority.Certificate)
 		}
 	}
 	return certificates
+}
+
+// ListKeys returns the key of the server's certificate, and those of the authorities that may name a subject.
+func (t *TrustStore) ListKeys() *pb.ReportNodeKeysRequest {
+	keys := &pb.ReportNodeKeysRequest{ServerKey: pki.GetKeyFingerprint(t.certificate.Load().Leaf)}
+	for _, authority := range t.authorities.Load().trusted {
+		if key := pki.GetKeyFingerprint(authority.Certificate); len(authority.Subjects) > 0 && !trust.ContainsKey(keys.AuthorityKeys, key) {
+			keys.AuthorityKeys = append(keys.AuthorityKeys, key)
+		}
+	}
+	return keys
 }
 
 func (a *authorities) isRetired(policy *access.Policy, index int) bool {

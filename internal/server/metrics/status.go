@@ -38,7 +38,6 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 	sendGauge("released_index", "The last log index that is visible to reads.", float64(status.GetReleasedIndex()))
 	sendGauge("time_floor_seconds", "The committed time floor as Unix time.", float64(status.GetTimeFloor().AsTime().UnixMilli())/1000)
 	sendGauge("lease_remaining_seconds", "How long checks remain local without a renewal.", status.GetLeaseRemaining().AsDuration().Seconds())
-	sendGauge("grants", "Grants in memory, including ended ones that are retained.", float64(status.GetGrantCount()))
 	sendGauge("grants_suspended", "1 while grants are suspended after a recovery with data loss.", convertBool(status.GetGrantsSuspended()))
 	sendGauge("host_clock_stopped", "1 while the host's monotonic clock stands still.", convertBool(status.GetHostClockStopped()))
 	sendGauge("disk_size_bytes", "The size of the data directory's file system.", float64(status.GetDiskSizeBytes()))
@@ -58,7 +57,6 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 		width := interval.GetLatest().AsTime().Sub(interval.GetEarliest().AsTime())
 		sendGauge("clock_uncertainty_seconds", "The width of the decision interval; absent while there is none.", width.Seconds())
 	}
-	sendGauge("quota_peak_utilization", "The highest recent usage of any subject's quota, as a fraction.", status.GetPeakQuotaUtilization())
 	resources := status.GetResources()
 	sendGauge("disk_reserve_bytes", "The available disk space below which new grants are refused.", float64(resources.GetDiskReserveBytes()))
 	sendGauge("memory_available_bytes", "The memory available to the replica.", float64(resources.GetMemoryAvailableBytes()))
@@ -88,8 +86,12 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 			prometheus.CounterValue, float64(archive.GetSkippedEntryCount()), nil)
 	}
 	send("phase", "1 for the replica's current phase.", prometheus.GaugeValue, 1, prometheus.Labels{"phase": status.GetPhase()})
-	for path, count := range map[string]uint64{"lease": status.GetLeaseCheckCount(), "quorum": status.GetQuorumCheckCount()} {
-		send("check_reads_total", "Decided checks by read path.", prometheus.CounterValue, float64(count), prometheus.Labels{"path": path})
+	if !status.GetDetailsWithheld() {
+		sendGauge("grants", "Grants in memory, including ended ones that are retained.", float64(status.GetGrantCount()))
+		sendGauge("quota_peak_utilization", "The highest recent usage of any subject's quota, as a fraction.", status.GetPeakQuotaUtilization())
+		for path, count := range map[string]uint64{"lease": status.GetLeaseCheckCount(), "quorum": status.GetQuorumCheckCount()} {
+			send("check_reads_total", "Decided checks by read path.", prometheus.CounterValue, float64(count), prometheus.Labels{"path": path})
+		}
 	}
 	for _, node := range status.GetNodes() {
 		labels := prometheus.Labels{"node": node.GetNode().GetName()}

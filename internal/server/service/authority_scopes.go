@@ -1,6 +1,7 @@
 package service
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -14,8 +15,8 @@ import (
 	"polaris.example/grantd/internal/base/wait"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
-	"polaris.example/grantd/internal/protocol/membership"
 	"polaris.example/grantd/internal/protocol/recovery"
+	"polaris.example/grantd/internal/protocol/trustsync"
 	"polaris.example/grantd/internal/state"
 	"polaris.example/grantd/internal/wire"
 )
@@ -31,17 +32,24 @@ func matchesNoName(pattern string) bool {
 	return !utf8.ValidString(pattern) || len(pattern) > model.MaxResourceBytes
 }
 
-// RecordAuthorityScopes keeps this voter's record in the replicated state equal to its CA file, until ctx ends.
-// A file can be restored with its machine, and would otherwise widen a scope again.
-func (b *Backend) RecordAuthorityScopes(ctx context.Context) {
+// RecordTLSFiles keeps the replicated state informed of this node's server certificate and CA file, until ctx ends.
+// A file can be restored with its machine, and would otherwise bring back a removed authority or a wider scope.
+func (b *Backend) RecordTLSFiles(ctx context.Context) {
+	reporter := keyReporter{service: b.service}
 	for delay := scopePollInterval; wait.Sleep(ctx, delay) == nil; {
-		if err := b.service.updateAuthorityScopes(ctx); err == nil || ctx.Err() != nil {
+		if err := cmp.Or(b.service.updateAuthorityScopes(ctx), reporter.reportKeys(ctx)); err == nil || ctx.Err() != nil {
 			delay = scopePollInterval
 		} else {
 			delay = min(2*delay, maxScopeRetryDelay)
-			b.service.Logger.Warn("cannot record the scopes of ca_file", "error", err)
+			b.service.Logger.Warn("cannot record the keys and scopes of the TLS files", "error", err)
 		}
 	}
+}
+
+// getWritingNode returns the node's name, and whether a write that needs no clock can succeed.
+func (s *service) getWritingNode() (node string, canWrite bool) {
+	status := s.Replica.GetStatus()
+	return status.GetNode(), status.GetPhase() == recovery.PhaseServing && status.GetLeader() != ""
 }
 
 func (s *service) updateAuthorityScopes(ctx context.Context) *apierror.Error {
@@ -52,7 +60,7 @@ func (s *service) updateAuthorityScopes(ctx context.Context) *apierror.Error {
 	}
 	// These subjects end a loss of the quorum, during which no record can change, so only the file limits them.
 	for _, scope := range scopes {
-		scope.SubjectPatterns = append(scope.SubjectPatterns, recovery.SubjectPrefix+"*", membership.StagingSubject)
+		scope.SubjectPatterns = append(scope.SubjectPatterns, recovery.SubjectPrefix+"*", trustsync.StagingSubject)
 		scope.SubjectPatterns = slices.DeleteFunc(scope.SubjectPatterns, matchesNoName)
 		scope.GroupPatterns = slices.DeleteFunc(scope.GroupPatterns, matchesNoName)
 	}
@@ -61,12 +69,10 @@ func (s *service) updateAuthorityScopes(ctx context.Context) *apierror.Error {
 	if byteCount > maxScopeBytes {
 		scopes = nil
 	}
-	// The write needs a leader, but no clock.
-	status := s.Replica.GetStatus()
-	if status.GetPhase() != recovery.PhaseServing || status.GetLeader() == "" {
+	node, canWrite := s.getWritingNode()
+	if !canWrite {
 		return nil
 	}
-	node := status.GetNode()
 	isRecorded := slices.EqualFunc(scopes, summary.Access.GetAuthorityScopes(node), func(a, b *pb.AuthorityScope) bool {
 		return proto.Equal(a, b)
 	})
@@ -76,18 +82,22 @@ func (s *service) updateAuthorityScopes(ctx context.Context) *apierror.Error {
 	if byteCount > maxScopeBytes {
 		s.Logger.Warn("the scopes of ca_file are too large to record", "size", byteCount, "limit", maxScopeBytes)
 	}
-	failure := s.writeAuthorityScopes(ctx, node, scopes, summary.Floor.ToTime())
+	return s.writeAsNode(ctx, node, func(operationID string) *pb.Write {
+		request := &pb.RecordAuthorityScopesRequest{OperationId: operationID, Node: node, Scopes: scopes}
+		return &pb.Write{Operation: &pb.Write_RecordAuthorityScopes{RecordAuthorityScopes: request}}
+	})
+}
+
+// writeAsNode runs the result of newWrite with the node itself as the caller.
+func (s *service) writeAsNode(ctx context.Context, node string, newWrite func(operationID string) *pb.Write) *apierror.Error {
+	failure := s.sendNodeWrite(ctx, node, newWrite(operationid.New(s.Replica.GetSummary().Floor.ToTime())))
 	if admittedTime, needsNewID := apierror.FindAdmittedTime(failure); needsNewID {
-		return s.writeAuthorityScopes(ctx, node, scopes, admittedTime)
+		return s.sendNodeWrite(ctx, node, newWrite(operationid.New(admittedTime)))
 	}
 	return failure
 }
 
-func (s *service) writeAuthorityScopes(
-	ctx context.Context, node string, scopes []*pb.AuthorityScope, operationTime time.Time,
-) *apierror.Error {
-	request := &pb.RecordAuthorityScopesRequest{OperationId: operationid.New(operationTime), Node: node, Scopes: scopes}
-	write := &pb.Write{Operation: &pb.Write_RecordAuthorityScopes{RecordAuthorityScopes: request}}
+func (s *service) sendNodeWrite(ctx context.Context, node string, write *pb.Write) *apierror.Error {
 	if failure := state.ValidateWrite(write); failure != nil {
 		return failure
 	}

@@ -83,7 +83,7 @@ type Backend struct {
 func NewBackend(options Options) *Backend {
 	s := &service{Options: options}
 	hub := &watch.Hub{Read: s.Replica.Read, ReadForCaller: s.readState, GetShutdownError: s.GetShutdownError, Logger: s.Logger}
-	s.Metrics.AddStatus(s.getStatus)
+	s.Metrics.AddStatus(s.getMetricsStatus)
 	s.Metrics.AddGauge("grantd_watchers", "Open watches.", func() float64 { return float64(hub.GetWatcherCount()) })
 	b := &Backend{Backend: s.Replica, Hub: hub, Validator: s, service: s, handlers: map[string]grpc.UnaryHandler{}}
 	b.sessions = &session.Hub{Replica: s.Replica, Admission: s.Admission, GetShutdownError: s.GetShutdownError, Logger: s.Logger}
@@ -136,6 +136,9 @@ func (s *service) AuthenticateCaller(ctx context.Context, caller *wire.Caller) *
 
 // authenticateWithoutQuorum is AuthenticateCaller for a call about this replica alone, which no other replica can answer.
 func (s *service) authenticateWithoutQuorum(ctx context.Context, caller *wire.Caller) *apierror.Error {
+	if failure := s.checkAuthority(caller); failure != nil {
+		return failure
+	}
 	// The recorded scopes may be those of restored disks, and cannot change before the recovery that needs this call.
 	if errors.Is(s.authenticateByAppliedState(caller), access.ErrScopeExceeded) {
 		return s.stalledFloor.checkExpiry(caller, s.Replica.GetTimeLowerBound())

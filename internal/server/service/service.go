@@ -15,7 +15,6 @@ import (
 	"polaris.example/grantd/internal/server/admission"
 	"polaris.example/grantd/internal/server/authn"
 	"polaris.example/grantd/internal/server/codec"
-	"polaris.example/grantd/internal/state/access"
 	"polaris.example/grantd/internal/state/queries"
 	"polaris.example/grantd/internal/wire"
 )
@@ -126,26 +125,6 @@ func (s *service) ListRevokedCertificates(
 	request *pb.ListRevokedCertificatesRequest,
 ) (*pb.ListRevokedCertificatesResponse, error) {
 	return runQuery(ctx, s, (*queries.Reader).ListRevokedCertificates, request)
-}
-
-func (s *service) GetStatus(ctx context.Context, _ *pb.GetStatusRequest) (*pb.GetStatusResponse, error) {
-	if err := s.authenticateWithoutQuorum(ctx, authn.GetCaller(ctx)); err != nil {
-		return nil, err
-	}
-	status := s.getStatus()
-	status.Authorities = s.Trust.ListAuthorities(s.Replica.GetSummary().Access, authn.GetCaller(ctx))
-	if s.Replica.GetSummary().Access.HasRole(authn.GetCaller(ctx), access.RoleAuditor) {
-		status.Settings = s.Settings
-	}
-	return status, nil
-}
-
-func (s *service) ConfirmDisks(ctx context.Context, _ *pb.ConfirmDisksRequest) (*pb.ConfirmDisksResponse, error) {
-	return &pb.ConfirmDisksResponse{}, s.Replica.ConfirmDisks(authn.GetCaller(ctx))
-}
-
-func (s *service) AcceptDataLoss(ctx context.Context, _ *pb.AcceptDataLossRequest) (*pb.AcceptDataLossResponse, error) {
-	return &pb.AcceptDataLossResponse{}, s.Replica.AcceptDataLoss(authn.GetCaller(ctx))
 }
 
 func runQuery[Request, Response any](ctx context.Context, s *service,

@@ -7,7 +7,7 @@ import (
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/pki"
-	"polaris.example/grantd/internal/protocol/membership"
+	"polaris.example/grantd/internal/protocol/trustsync"
 	"polaris.example/grantd/internal/server/authn"
 	"polaris.example/grantd/internal/state/access"
 	"polaris.example/grantd/internal/wire"
@@ -25,12 +25,18 @@ func (s *service) StageNode(ctx context.Context, request *pb.StageNodeRequest) (
 		return nil, apierror.New(apierror.PermissionDenied,
 			"%s needs the role %q to replace a node", model.Quote(caller.GetSubject()), access.RoleAdmin)
 	}
-	statement := membership.FormatStageStatement(backend.GetStatus().GetClusterId(), request)
-	if !pki.VerifyStatement(s.Trust.ListIssuers(policy, membership.StagingSubject), statement, request.GetSignature()) {
+	status := backend.GetStatus()
+	statement := trustsync.FormatStageStatement(status.GetClusterId(), request)
+	if !pki.VerifyStatement(
+		s.Trust.ListIssuers(policy, status.GetTrustRecord(), trustsync.StagingSubject),
+		statement,
+		request.GetSignature(),
+	) {
 		return nil, apierror.NewForField(apierror.FailedPrecondition, "signature",
-			"is not that of an authority that this replica trusts, and that its ca_file permits to name %q", membership.StagingSubject)
+			"is not that of an authority that this replica trusts, and that its ca_file permits to name %q", trustsync.StagingSubject)
 	}
 	return &pb.StageNodeResponse{}, backend.StageNode(&wire.StagedNode{
 		Node: request.GetNode(), ReplacedPeerKey: request.GetReplacedPeerKey(), Caller: caller,
+		ExpectedGeneration: request.GetExpectedGeneration(), ServerKeys: request.GetServerKeys(),
 	})
 }

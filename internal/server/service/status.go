@@ -1,21 +1,93 @@
 package service
 
 import (
+	"context"
+	"slices"
+
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/base/version"
+	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/protocol/recovery"
+	"polaris.example/grantd/internal/protocol/trustsync"
 	"polaris.example/grantd/internal/replica/resources"
+	"polaris.example/grantd/internal/server/authn"
+	"polaris.example/grantd/internal/state/access"
+	"polaris.example/grantd/internal/wire"
 )
 
 // getStatus adds what belongs to the process and its machine to the replica's status.
 func (s *service) getStatus() *pb.GetStatusResponse {
 	status := s.Replica.GetStatus()
-	status.Version = version.Get()
+	status.Version, status.ServerKey = version.Get(), s.Trust.ListKeys().ServerKey
 	serverExpiry, authorityExpiry := s.Trust.GetExpiries()
 	status.ServerCertificateExpiresAt, status.CaCertificateExpiresAt = timestamppb.New(serverExpiry), timestamppb.New(authorityExpiry)
 	if disk, err := resources.ReadDiskCapacity(s.DataDirectory); err == nil {
 		status.DiskAvailableBytes, status.DiskSizeBytes = disk.AvailableBytes, disk.TotalBytes
 	}
 	return status
+}
+
+func (s *service) GetStatus(ctx context.Context, _ *pb.GetStatusRequest) (*pb.GetStatusResponse, error) {
+	// The status comes first: if it shows that the replica has caught up, so has the state that authenticates the caller.
+	status, caller := s.getStatus(), authn.GetCaller(ctx)
+	if err := s.authenticateWithoutQuorum(ctx, caller); err != nil {
+		return nil, err
+	}
+	policy := s.Replica.GetSummary().Access
+	// "grantd node replace" needs the details without a quorum, and issues a certificate for that subject with the authority's key.
+	isStaging := caller.GetSubject() == trustsync.StagingSubject && caller.GetCertificateSerial() != ""
+	if !isStaging && !policy.IsRecoveryCaller(caller) && mayLackRevocations(status) {
+		return withholdDetails(status), nil
+	}
+	status.Authorities = s.Trust.ListAuthorities(policy, caller)
+	if isStaging || policy.HasRole(caller, access.RoleAuditor) {
+		status.Settings = s.Settings
+	}
+	return status, nil
+}
+
+// getMetricsStatus returns the status from which the metrics are derived.
+func (s *service) getMetricsStatus() *pb.GetStatusResponse {
+	status := s.getStatus()
+	if mayLackRevocations(status) {
+		return withholdDetails(status)
+	}
+	return status
+}
+
+// mayLackRevocations reports whether status is that of a replica that no quorum has confirmed to be current.
+func mayLackRevocations(status *pb.GetStatusResponse) bool {
+	reasons := []string{apierror.Recovering, apierror.NoQuorum, apierror.Lagging}
+	return !status.GetReady() && (status.GetPhase() != recovery.PhaseServing || slices.Contains(reasons, status.GetError().GetReason()))
+}
+
+// withholdDetails removes from status what describes the cluster's data, callers and history. The rest diagnoses the outage.
+func withholdDetails(status *pb.GetStatusResponse) *pb.GetStatusResponse {
+	status.DetailsWithheld, status.AuditArchive = true, nil
+	status.GrantCount, status.LeaseCheckCount, status.QuorumCheckCount, status.PeakQuotaUtilization = 0, 0, 0, 0
+	if record := status.TrustRecord; record != nil {
+		status.TrustRecord = &pb.TrustRecord{Retirements: record.Retirements}
+	}
+	return status
+}
+
+// checkAuthority judges the caller by the newest trust record, which a replica without a quorum may not have applied.
+func (s *service) checkAuthority(caller *wire.Caller) *apierror.Error {
+	return access.CheckAuthority(s.Replica.GetStatus().GetTrustRecord(), caller)
+}
+
+func (s *service) ConfirmDisks(ctx context.Context, _ *pb.ConfirmDisksRequest) (*pb.ConfirmDisksResponse, error) {
+	if failure := s.checkAuthority(authn.GetCaller(ctx)); failure != nil {
+		return nil, failure
+	}
+	return &pb.ConfirmDisksResponse{}, s.Replica.ConfirmDisks(authn.GetCaller(ctx))
+}
+
+func (s *service) AcceptDataLoss(ctx context.Context, _ *pb.AcceptDataLossRequest) (*pb.AcceptDataLossResponse, error) {
+	if failure := s.checkAuthority(authn.GetCaller(ctx)); failure != nil {
+		return nil, failure
+	}
+	return &pb.AcceptDataLossResponse{}, s.Replica.AcceptDataLoss(authn.GetCaller(ctx))
 }

@@ -1,13 +1,13 @@
 package access
 
 import (
-	"bytes"
 	"maps"
 	"slices"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/model/trust"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -53,9 +53,7 @@ func (p *Policy) exceedsAuthorityScopes(caller *wire.Caller) bool {
 }
 
 func excludesCaller(scope *pb.AuthorityScope, caller *wire.Caller) bool {
-	issuers := caller.GetIssuerKeyFingerprints()
-	issuers = issuers[:max(len(issuers)-int(caller.GetAncestorCount()), 0)]
-	if !slices.ContainsFunc(issuers, func(issuer []byte) bool { return bytes.Equal(issuer, scope.KeyFingerprint) }) {
+	if !trust.ContainsKey(listChainIssuers(caller), scope.KeyFingerprint) {
 		return false
 	}
 	return !model.MatchesNamePattern(scope.SubjectPatterns, caller.Subject) ||

@@ -41,6 +41,8 @@ type Policy struct {
 	authorityScopesByVoter map[string][]*pb.AuthorityScope
 	// retiredAuthorities holds key fingerprints.
 	retiredAuthorities map[string]struct{}
+	// removedAuthorities holds key fingerprints. It is replaced, never modified.
+	removedAuthorities [][]byte
 	// recoverySerial, unless empty, is the only certificate that is accepted.
 	recoverySerial string
 	// recoverySubject, unless empty, is the subject that this certificate must have.
@@ -108,8 +110,10 @@ func (p *Policy) AuthenticateForRecovery(caller *wire.Caller, floor model.Time) 
 			model.Quote(caller.GetSubject()), caller.GetCertificateSerial())
 	}
 	if p.IsAnyAuthorityRetired(caller.GetIssuerKeyFingerprints()) {
-		return apierror.New(apierror.Unauthenticated, "the certificate of %s is not trusted: its authority is retired",
-			model.Quote(caller.GetSubject()))
+		return newRetiredAuthorityError(caller)
+	}
+	if failure := checkAuthorityListed(p.removedAuthorities, caller); failure != nil {
+		return failure
 	}
 	if p.IsTokenRevoked(caller.GetTokenId()) {
 		return newRevokedTokenError(caller)

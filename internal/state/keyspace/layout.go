@@ -35,7 +35,7 @@ import (
 //	l sequence floor offset            wire.StoredAuditRecord: the complete window
 //	m d                                the digest of package digestkv
 //	m m                                wire.Membership
-//	m n                                wire.StoredNodes
+//	m n                                pb.TrustRecord
 //	m p                                wire.StoredProgress
 //	m r                                wire.Caller: the recovery certificate, during a quarantine
 //	n sequence position                wire.Observation: the evidence of l records

@@ -28,7 +28,7 @@ func GetExpectedReason(caller string, permitted []string) string {
 func (f *Fixture) DescribeState() string {
 	var description strings.Builder
 	summary := f.Machine.GetSummary()
-	fmt.Fprintln(&description, summary.Membership, summary.Nodes, *summary.Access.Clone(), summary.AccessChangedIndex)
+	fmt.Fprintln(&description, summary.Membership, summary.Trust, *summary.Access.Clone(), summary.AccessChangedIndex)
 	progress := summary.EncodeProgress()
 	fmt.Fprintln(&description, progress.SuspendedBeforeIndex, progress.SuspensionChangedIndex)
 	fmt.Fprintln(&description, progress.DataLossUnixNanos, progress.DataLossTimePending)

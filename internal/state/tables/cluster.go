@@ -1,7 +1,6 @@
 package tables
 
 import (
-	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/state/keyspace"
 	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/wire"
@@ -11,12 +10,6 @@ import (
 func (t *Transaction) SetMembers(members []*wire.Member) {
 	t.Summary.Membership = &wire.Membership{Index: t.Summary.Index, Members: members}
 	t.putValue(membershipKey, t.Summary.Membership)
-}
-
-// SetNodes replaces the list of nodes, and retains nodes.
-func (t *Transaction) SetNodes(nodes []*pb.Node) {
-	t.Summary.Nodes = nodes
-	t.putValue(nodesKey, &wire.StoredNodes{Nodes: nodes})
 }
 
 // recoveryKey holds the wire.Caller of the recovery certificate while the cluster is quarantined.

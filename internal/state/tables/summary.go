@@ -19,11 +19,13 @@ type Summary struct {
 	Floor model.Time
 	// AcceptedTime is the time in the last AcceptTime, or 0.
 	AcceptedTime model.Time
-	// Membership and Access are never nil. They and Nodes keep their identity
+	// Membership, Trust and Access are never nil. They and Nodes keep their identity
 	// while they are unchanged.
 	Membership *wire.Membership
-	Nodes      []*pb.Node
-	Access     *access.Policy
+	Trust      *pb.TrustRecord
+	// Nodes is Trust.Nodes.
+	Nodes  []*pb.Node
+	Access *access.Policy
 	// GrantsSuspended is true from a data loss until AcceptGrants.
 	GrantsSuspended bool
 
@@ -96,10 +98,9 @@ func (t *Transaction) putProgress() {
 
 func (l loader) loadSummary() *Summary {
 	var progress wire.StoredProgress
-	var nodes wire.StoredNodes
+	record := l.loadTrustRecord()
 	membership := &wire.Membership{}
 	l.getValue(ProgressKey, &progress)
-	l.getValue(nodesKey, &nodes)
 	l.getValue(membershipKey, membership)
 	summary := &Summary{
 		Index:              progress.Index,
@@ -108,7 +109,8 @@ func (l loader) loadSummary() *Summary {
 		AcceptedTime:       model.Time(progress.AcceptedUnixNanos),
 		closedIDs:          progress.ClosedIds,
 		Membership:         membership,
-		Nodes:              nodes.Nodes,
+		Nodes:              record.Nodes,
+		Trust:              record,
 		Access:             l.loadAccess(DecodeFormat(progress.ClusterFormat)),
 		GrantsSuspended:    progress.SuspendedBeforeIndex != 0,
 		AccessChangedIndex: progress.AccessChangedIndex,
@@ -128,6 +130,7 @@ func (l loader) loadSummary() *Summary {
 			timePending:            progress.DataLossTimePending,
 		},
 	}
+	summary.Access.SetRemovedAuthorities(listRemovedAuthorities(record))
 	copy(summary.Hash[:], progress.Hash)
 	return summary
 }

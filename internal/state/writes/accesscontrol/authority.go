@@ -1,6 +1,7 @@
 package accesscontrol
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
 	"slices"
@@ -9,8 +10,10 @@ import (
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/model/trust"
 	"polaris.example/grantd/internal/state/access"
 	"polaris.example/grantd/internal/state/execution"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/removals"
 )
 
@@ -34,7 +37,14 @@ func NewRetireAuthority(request *pb.RetireAuthorityRequest) execution.Operation 
 
 func (o retireAuthorityOperation) ValidateRequest() *apierror.Error {
 	_, failure := parseKeyFingerprint("key_fingerprint", o.GetKeyFingerprint())
-	return failure
+	return cmp.Or(failure, trust.ValidateServerKeyChange(o.GetServerKeys()))
+}
+
+func (o retireAuthorityOperation) FindFormat5Feature() string {
+	if o.GetServerKeys() != nil {
+		return "server_keys"
+	}
+	return ""
 }
 
 func (o retireAuthorityOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
@@ -49,6 +59,12 @@ func (o retireAuthorityOperation) ExecuteWrite(e *execution.Context) *apierror.E
 	}
 	e.RecordRemoval(&pb.Removal{Matched: !e.Summary.Access.IsAuthorityRetired(fingerprint)})
 	e.RetireAuthority(fingerprint)
+	if e.HasRule(migration.TrustRecordHasGenerations) {
+		next := trust.BeginGeneration(e.Summary.Trust)
+		trust.RetireAuthority(next, fingerprint)
+		trust.RetireServerKeys(next, o.GetServerKeys().GetRetirements())
+		e.PutTrustRecord(next)
+	}
 	return nil
 }
 

@@ -4,6 +4,7 @@ import (
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/model/trust"
 	"polaris.example/grantd/internal/state/access"
 	"polaris.example/grantd/internal/state/execution"
 	"polaris.example/grantd/internal/state/migration"
@@ -27,6 +28,9 @@ func ApplyColdStart(t *tables.Transaction, coldStart *wire.ColdStart) {
 		model.Time(coldStart.GetNodesAsOfUnixNanos()) > t.Summary.Floor {
 		t.SetNodes(coldStart.GetNodes())
 	}
+	if coldStart.GetDataLoss() && t.HasRule(migration.TrustRecordHasGenerations) {
+		startTrustEpoch(t, coldStart.GetTrustRecord())
+	}
 	t.SetMembers(coldStart.GetMembers())
 	if coldStart.GetDataLoss() {
 		t.RecordDataLoss()
@@ -34,6 +38,20 @@ func ApplyColdStart(t *tables.Transaction, coldStart *wire.ColdStart) {
 	if caller := coldStart.GetRecoveryCaller(); caller != nil {
 		StartQuarantine(t, caller)
 	}
+}
+
+// startTrustEpoch continues from the newer of the stored record and known, which may be nil. The
+// result is newer than every record of the lost history, because each data loss raises the term.
+func startTrustEpoch(t *tables.Transaction, known *pb.TrustRecord) {
+	if !trust.IsNewer(known, t.Summary.Trust) {
+		known = t.Summary.Trust
+	}
+	for _, keyFingerprint := range trust.ListAuthorityKeys(known, pb.TrustRecord_Authority_RETIRED) {
+		t.RetireAuthority(keyFingerprint)
+	}
+	next := trust.BeginGeneration(known)
+	trust.StartEpoch(next, t.Summary.Term)
+	t.PutTrustRecord(next)
 }
 
 // StartQuarantine makes the certificate of caller the only credential, and an admin,

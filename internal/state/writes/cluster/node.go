@@ -1,19 +1,21 @@
 package cluster
 
 import (
-	"bytes"
 	"cmp"
 	"crypto/ed25519"
 	"net"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/model/trust"
 	"polaris.example/grantd/internal/state/access"
 	"polaris.example/grantd/internal/state/execution"
+	"polaris.example/grantd/internal/state/idempotency"
 	"polaris.example/grantd/internal/state/removals"
 	"polaris.example/grantd/internal/state/validation"
 )
@@ -46,6 +48,7 @@ func (o putNodeOperation) ValidateRequest() *apierror.Error {
 		model.ValidateText("node.http_url", node.GetHttpUrl(), maxNodeTextBytes),
 		validateKeys("node.peer_keys", node.GetPeerKeys()),
 		validateKeys("node.witness_keys", node.GetWitnessKeys()),
+		trust.ValidateServerKeyChange(o.GetServerKeys()),
 	)
 }
 
@@ -87,7 +90,7 @@ func (o putNodeOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
 		return apierror.NewForField(apierror.FailedPrecondition, expectedNodeField,
 			"node %q was added, removed or changed after its entry was read; repeat the change with a new operation ID", o.Node.Name)
 	}
-	if refusal := checkKeysDistinct(o.Node, nodes); refusal != nil {
+	if refusal := cmp.Or(checkUnchanged(e, o, o.Node.Name), checkKeysDistinct(o.Node, nodes)); refusal != nil {
 		return refusal
 	}
 	switch {
@@ -98,11 +101,66 @@ func (o putNodeOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
 	default:
 		return apierror.NewForField(apierror.LimitExceeded, "node", "the cluster already has the limit of %d nodes", maxNodeCount)
 	}
-	e.SetNodes(nodes)
+	setNodes(e, nodes, o.Node.Name, o.ServerKeys)
 	return nil
 }
 
-const expectedNodeField = "expected_node"
+const (
+	expectedNodeField       = "expected_node"
+	expectedGenerationField = "expected_generation"
+)
+
+// nodeRequest is a request that changes one node.
+type nodeRequest interface {
+	GetOperationId() string
+	GetExpectedGeneration() uint64
+	GetServerKeys() *pb.ServerKeyChange
+}
+
+// checkUnchanged keeps a delayed request from undoing a later change of the node called name.
+func checkUnchanged(e *execution.Context, request nodeRequest, name string) *apierror.Error {
+	record, expected := e.Summary.Trust, request.GetExpectedGeneration()
+	if expected > record.Generation {
+		return apierror.NewForField(apierror.FailedPrecondition, expectedGenerationField,
+			"is %d, but the trust record has generation %d", expected, record.Generation)
+	}
+	change := trust.GetLastChange(record, name)
+	if change.GetGeneration() <= expected || expected == 0 && followsChange(request.GetOperationId(), change) {
+		return nil
+	}
+	return apierror.NewForField(apierror.FailedPrecondition, expectedGenerationField,
+		"the request precedes generation %d of the trust record, which may have added, removed or changed node %q; "+
+			"read the record again, and repeat the change with a new operation ID", change.GetGeneration(), name)
+}
+
+// followsChange compares the timestamp of the valid operationID, which has whole milliseconds.
+func followsChange(operationID string, change *pb.TrustRecord_Revision) bool {
+	id, _ := idempotency.ParseOperationID(operationID)
+	return id.GetTime().Add(time.Millisecond) > model.TimeFromProto(change.GetTimeFloor())
+}
+
+// setNodes stores nodes, and the effect of the change on the server keys of the node called name.
+func setNodes(e *execution.Context, nodes []*pb.Node, name string, serverKeys *pb.ServerKeyChange) {
+	next := e.NewTrustRecord(nodes)
+	trust.RetireServerKeys(next, serverKeys.GetRetirements())
+	trust.AddServerKey(next, name, serverKeys.GetAddedKey())
+	e.PutTrustRecord(next)
+}
+
+func findFormat5Feature(request nodeRequest) string {
+	switch {
+	case request.GetExpectedGeneration() != 0:
+		return expectedGenerationField
+	case request.GetServerKeys() != nil:
+		return "server_keys"
+	default:
+		return ""
+	}
+}
+
+func (o putNodeOperation) FindFormat5Feature() string { return findFormat5Feature(o) }
+
+func (o removeNodeOperation) FindFormat5Feature() string { return findFormat5Feature(o) }
 
 func (o putNodeOperation) FindFormat4Feature() string {
 	if o.GetExpectedNode() != nil {
@@ -111,11 +169,20 @@ func (o putNodeOperation) FindFormat4Feature() string {
 	return ""
 }
 
-// OmitExpectedNode returns the part of write that a retry must repeat. The retry reads the entry that the first attempt wrote.
-func OmitExpectedNode(write *pb.Write) *pb.Write {
-	if write.GetPutNode().GetExpectedNode() != nil {
-		write = proto.CloneOf(write)
-		write.GetPutNode().ExpectedNode = nil
+// OmitDerivedFields returns the part of write that a retry must repeat.
+// The retry derives the other fields from the trust record that the first attempt has changed.
+func OmitDerivedFields(write *pb.Write) *pb.Write {
+	if write.GetPutNode() == nil && write.GetRemoveNode() == nil && write.GetRetireAuthority() == nil {
+		return write
+	}
+	write = proto.CloneOf(write)
+	switch operation := write.Operation.(type) {
+	case *pb.Write_PutNode:
+		operation.PutNode.ExpectedNode, operation.PutNode.ExpectedGeneration, operation.PutNode.ServerKeys = nil, 0, nil
+	case *pb.Write_RemoveNode:
+		operation.RemoveNode.ExpectedGeneration, operation.RemoveNode.ServerKeys = 0, nil
+	case *pb.Write_RetireAuthority:
+		operation.RetireAuthority.ServerKeys = nil
 	}
 	return write
 }
@@ -128,7 +195,7 @@ func checkKeysDistinct(node *pb.Node, nodes []*pb.Node) *apierror.Error {
 		}
 		otherKeys := slices.Concat(other.GetPeerKeys(), other.GetWitnessKeys())
 		for _, key := range slices.Concat(node.GetPeerKeys(), node.GetWitnessKeys()) {
-			if slices.ContainsFunc(otherKeys, func(otherKey []byte) bool { return bytes.Equal(key, otherKey) }) {
+			if trust.ContainsKey(otherKeys, key) {
 				return apierror.NewForField(apierror.FailedPrecondition, "node", "the key %x already belongs to node %q", key, other.GetName())
 			}
 		}
@@ -144,7 +211,7 @@ func NewRemoveNode(request *pb.RemoveNodeRequest) execution.Operation {
 }
 
 func (o removeNodeOperation) ValidateRequest() *apierror.Error {
-	return validation.ValidateName("name", o.GetName())
+	return cmp.Or(validation.ValidateName("name", o.GetName()), trust.ValidateServerKeyChange(o.GetServerKeys()))
 }
 
 func (o removeNodeOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
@@ -158,7 +225,10 @@ func (o removeNodeOperation) ExecuteWrite(e *execution.Context) *apierror.Error 
 	if e.Summary.Nodes[position].GetVoter() {
 		return apierror.NewForField(apierror.FailedPrecondition, "name", "node %q is a voter, and the set of voters is fixed", o.Name)
 	}
-	e.SetNodes(slices.Delete(slices.Clone(e.Summary.Nodes), position, position+1))
+	if refusal := checkUnchanged(e, o, o.Name); refusal != nil {
+		return refusal
+	}
+	setNodes(e, slices.Delete(slices.Clone(e.Summary.Nodes), position, position+1), o.Name, o.ServerKeys)
 	return nil
 }
 

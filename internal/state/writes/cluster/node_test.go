@@ -2,12 +2,14 @@ package cluster_test
 
 import (
 	"testing"
+	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/state"
 	"polaris.example/grantd/internal/state/access"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/statetest"
 	"polaris.example/grantd/internal/state/writes/cluster"
 	"polaris.example/grantd/internal/wire"
@@ -66,7 +68,7 @@ func TestPutNode(t *testing.T) {
 			f := statetest.NewFixture(t)
 			before := f.Machine.GetSummary().Nodes
 			f.ExpectWrite("admin", f.NewPutNode(test.node), test.reason)
-			statetest.RequireSameMessage(t, &wire.StoredNodes{Nodes: before}, &wire.StoredNodes{Nodes: statetest.NewFirstEntry().ColdStart.Nodes})
+			statetest.RequireSameMessage(t, &pb.TrustRecord{Nodes: before}, &pb.TrustRecord{Nodes: statetest.NewFirstEntry().ColdStart.Nodes})
 			if test.reason == statetest.Succeeded {
 				f.ReopenMachine(state.Options{})
 				nodes := f.Machine.GetSummary().Nodes
@@ -141,4 +143,80 @@ func TestNodeChangeIsRetriedAfterTheFormatHasRisen(t *testing.T) {
 	f.ExpectWrite("admin", write, statetest.Succeeded)
 	write.GetPutNode().ExpectedNode = statetest.NewNode("a1", true, 1)
 	f.ExpectWrite("admin", write, statetest.Succeeded)
+}
+
+func TestDelayedAdditionOrRemovalUndoesNoLaterOne(t *testing.T) {
+	for name, setsGeneration := range map[string]bool{"by its generation": true, "by the time of its operation ID": false} {
+		t.Run(name, func(t *testing.T) {
+			f := statetest.NewFixture(t)
+			f.ExpectWrite("admin", f.NewPutNode(statetest.NewNode("a1", true, 19)), statetest.Succeeded)
+			removal, addition := f.NewRemoveNode("c9"), f.NewPutNode(statetest.NewNode("r1", false, 20))
+			unrelated := f.NewPutNode(statetest.NewNode("b1", true, 21))
+			if generation := f.Machine.GetSummary().Trust.Generation; setsGeneration {
+				removal.GetRemoveNode().ExpectedGeneration = generation
+				addition.GetPutNode().ExpectedGeneration, unrelated.GetPutNode().ExpectedGeneration = generation, generation
+			} else {
+				f.AdvanceTime(time.Second)
+			}
+			for _, later := range []*pb.Node{statetest.NewNode("c9", false, 22), statetest.NewNode("r1", false, 23)} {
+				f.ExpectWrite("admin", f.NewPutNode(later), statetest.Succeeded)
+			}
+			f.ExpectWrite("admin", f.NewRemoveNode("r1"), statetest.Succeeded)
+			f.ReopenMachine(state.Options{})
+			f.ExpectWrite("admin", removal, apierror.FailedPrecondition, "expected_generation")
+			f.ExpectWrite("admin", addition, apierror.FailedPrecondition, "expected_generation")
+			f.ExpectWrite("admin", unrelated, statetest.Succeeded)
+		})
+	}
+}
+
+func TestTrustRecordHasNoGenerationInFormat4(t *testing.T) {
+	f := statetest.NewFixtureOfFormat(t, migration.Format4)
+	delayed := f.NewRemoveNode("c9")
+	f.AdvanceTime(time.Second)
+	f.ExpectWrite("admin", f.NewPutNode(statetest.NewNode("c9", false, 22)), statetest.Succeeded)
+	f.ExpectRefusal("admin", apierror.FailedPrecondition, `remove_node {name: "c9" server_keys {}}`)
+	f.ExpectWrite("admin", delayed, statetest.Succeeded)
+	f.ExpectWrite("admin", f.NewRetireAuthority("old"), statetest.Succeeded)
+	f.LoseData()
+	summary := f.Machine.GetSummary()
+	statetest.RequireSameMessage(t, summary.Trust, &pb.TrustRecord{Nodes: summary.Nodes})
+}
+
+func TestRemovedAuthorityIsRefusedUntilAMajorityHasItAgain(t *testing.T) {
+	f, partner := statetest.NewFixture(t), statetest.NewIssuedCaller("admin", "partner")
+	reportAuthorities := func(voter string, keys ...[]byte) {
+		write := f.ParseWrite(`report_node_keys {node: %q server_key: "%032s"}`, voter, voter)
+		write.GetReportNodeKeys().AuthorityKeys = keys
+		f.ExpectWrite("admin", write, statetest.Succeeded)
+	}
+	for _, keys := range [][][]byte{partner.IssuerKeyFingerprints, nil} {
+		reportAuthorities("a1", keys...)
+		f.ExpectWriteBy(partner, f.NewGrant("x", time.Hour), statetest.Succeeded)
+		reportAuthorities("b1", keys...)
+	}
+	f.ExpectWriteBy(partner, f.NewGrant("x", time.Hour), apierror.Unauthenticated, "removed its authority")
+	reportAuthorities("a1", partner.IssuerKeyFingerprints...)
+	f.ReopenMachine(state.Options{})
+	f.ExpectWriteBy(partner, f.NewGrant("x", time.Hour), apierror.Unauthenticated, "removed its authority")
+	f.ExpectWriteBy(statetest.NewIssuedCaller("admin", "partner", "root"), f.NewGrant("x", time.Hour), statetest.Succeeded)
+	reportAuthorities("b1", partner.IssuerKeyFingerprints...)
+	f.ExpectWriteBy(partner, f.NewGrant("x", time.Hour), statetest.Succeeded)
+}
+
+func TestReportOfAReplacedMachineIsRefused(t *testing.T) {
+	f := statetest.NewFixture(t)
+	f.ExpectWrite("admin", f.NewPutNode(statetest.NewNode("b1", true, 21)), statetest.Succeeded)
+	f.ExpectRefusal("admin", apierror.FailedPrecondition, `report_node_keys {node: "b1" server_key: "%032d"}`, 0)
+	f.RunWrite("admin", `report_node_keys {node: "b1" expected_generation: 1 server_key: "%032d"}`, 0)
+}
+
+func TestDataLossKeepsTheRetirementsOfANewerRecord(t *testing.T) {
+	f, lost := statetest.NewFixture(t), statetest.NewFixture(t)
+	lost.ExpectWrite("admin", lost.NewRetireAuthority("old"), statetest.Succeeded)
+	entry := statetest.NewDataLossEntry()
+	entry.ColdStart.TrustRecord = lost.Machine.GetSummary().Trust
+	f.ApplyEntry(entry)
+	isRetired := f.Machine.GetSummary().Access.IsAnyAuthorityRetired(statetest.NewIssuedCaller("admin", "old").IssuerKeyFingerprints)
+	testutil.RequireEqual(t, "the authority is retired", isRetired, true)
 }

@@ -1,0 +1,106 @@
+package trust
+
+import (
+	"bytes"
+	"slices"
+
+	pb "polaris.example/grantd/api/grantdv1"
+)
+
+const (
+	// MaxReportedAuthorityCount limits ReportNodeKeysRequest.AuthorityKeys.
+	MaxReportedAuthorityCount = 256
+	// maxRefusedAuthorityCount limits the authorities that no voter has in its CA file. The record forgets the oldest.
+	maxRefusedAuthorityCount = 256
+)
+
+// FindAuthority returns the authority whose public key has keyFingerprint, or nil.
+func FindAuthority(record *pb.TrustRecord, keyFingerprint []byte) *pb.TrustRecord_Authority {
+	return findElement(record.GetAuthorities(), func(authority *pb.TrustRecord_Authority) bool {
+		return bytes.Equal(authority.GetKeyFingerprint(), keyFingerprint)
+	})
+}
+
+func findOrAddAuthority(next *pb.TrustRecord, keyFingerprint []byte) *pb.TrustRecord_Authority {
+	authority := FindAuthority(next, keyFingerprint)
+	if authority == nil {
+		authority = &pb.TrustRecord_Authority{KeyFingerprint: keyFingerprint, State: pb.TrustRecord_Authority_TRUSTED}
+		next.Authorities = append(next.Authorities, authority)
+	}
+	return authority
+}
+
+// ListAuthorityKeys returns the key fingerprints of the authorities that have state.
+func ListAuthorityKeys(record *pb.TrustRecord, state pb.TrustRecord_Authority_State) (keyFingerprints [][]byte) {
+	for _, authority := range record.GetAuthorities() {
+		if authority.GetState() == state {
+			keyFingerprints = append(keyFingerprints, authority.GetKeyFingerprint())
+		}
+	}
+	return keyFingerprints
+}
+
+// RetireAuthority gives the authority its final state.
+func RetireAuthority(next *pb.TrustRecord, keyFingerprint []byte) {
+	authority := findOrAddAuthority(next, keyFingerprint)
+	authority.State, authority.ListedBy, authority.RemovedBy = pb.TrustRecord_Authority_RETIRED, nil, nil
+	evictRefusedAuthorities(next)
+}
+
+// setVoterAuthorities records that the CA file of voter has exactly the authorities of keyFingerprints.
+func setVoterAuthorities(next *pb.TrustRecord, voter string, keyFingerprints [][]byte) {
+	for _, keyFingerprint := range keyFingerprints {
+		findOrAddAuthority(next, keyFingerprint)
+	}
+	var voters []string
+	for _, node := range next.Nodes {
+		if node.Voter {
+			voters = append(voters, node.Name)
+		}
+	}
+	for _, authority := range next.Authorities {
+		if authority.State != pb.TrustRecord_Authority_RETIRED {
+			countVote(authority, voters, voter, ContainsKey(keyFingerprints, authority.KeyFingerprint))
+		}
+	}
+	evictRefusedAuthorities(next)
+}
+
+// countVote changes the state of authority once a majority of voters agrees. It then discards the opposing votes,
+// because a voter that was down must not later form a majority with restored ones by a vote from before the change.
+func countVote(authority *pb.TrustRecord_Authority, voters []string, voter string, isListed bool) {
+	wasListed := slices.Contains(authority.ListedBy, voter) || slices.Contains(authority.RemovedBy, voter)
+	// setVote also drops the names of another cluster, from whose backup this one was restored.
+	setVote := func(votes []string, hasVote bool) []string {
+		return slices.DeleteFunc(slices.Clone(voters), func(name string) bool {
+			if name == voter {
+				return !hasVote
+			}
+			return !slices.Contains(votes, name)
+		})
+	}
+	majority := len(voters)/2 + 1
+	authority.ListedBy = setVote(authority.ListedBy, isListed)
+	if authority.State == pb.TrustRecord_Authority_REMOVED {
+		if len(authority.ListedBy) >= majority {
+			authority.State = pb.TrustRecord_Authority_TRUSTED
+		}
+		return
+	}
+	authority.RemovedBy = setVote(authority.RemovedBy, wasListed && !isListed)
+	if len(authority.RemovedBy) >= majority || len(authority.ListedBy) == 0 {
+		authority.State, authority.ListedBy, authority.RemovedBy = pb.TrustRecord_Authority_REMOVED, nil, nil
+	}
+}
+
+func evictRefusedAuthorities(next *pb.TrustRecord) {
+	refusedCount := 0
+	for index, authority := range slices.Backward(next.Authorities) {
+		if len(authority.ListedBy) > 0 {
+			continue
+		}
+		if refusedCount++; refusedCount > maxRefusedAuthorityCount {
+			next.Authorities = slices.Delete(next.Authorities, index, index+1)
+		}
+	}
+}

@@ -1,0 +1,41 @@
+package cluster
+
+import (
+	"cmp"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/model/trust"
+	"polaris.example/grantd/internal/state/access"
+	"polaris.example/grantd/internal/state/execution"
+	"polaris.example/grantd/internal/state/validation"
+)
+
+type reportNodeKeysOperation struct{ *pb.ReportNodeKeysRequest }
+
+// NewReportNodeKeys returns the operation of Write.ReportNodeKeys.
+func NewReportNodeKeys(request *pb.ReportNodeKeysRequest) execution.Operation {
+	return reportNodeKeysOperation{request}
+}
+
+func (o reportNodeKeysOperation) ValidateRequest() *apierror.Error {
+	return cmp.Or(validation.ValidateName("node", o.GetNode()), trust.ValidateReport(o.ReportNodeKeysRequest))
+}
+
+func (o reportNodeKeysOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
+	if refusal := e.Summary.Access.RequireRole(e.Caller, access.RoleAdmin, "report a node's keys"); refusal != nil && !e.Caller.GetIsNode() {
+		return refusal
+	}
+	record := e.Summary.Trust
+	if trust.FindNode(record, o.Node) == nil {
+		return apierror.NewForField(apierror.NotFound, "node", "there is no node %q", o.Node)
+	}
+	if admitted := trust.FindMachine(record, o.Node).GetAdmissionGeneration(); admitted > o.ExpectedGeneration {
+		return apierror.NewForField(apierror.FailedPrecondition, expectedGenerationField,
+			"is %d, but generation %d gave the name %q to another machine", o.ExpectedGeneration, admitted, o.Node)
+	}
+	if next := trust.BeginGeneration(record); trust.ApplyReport(next, o.ReportNodeKeysRequest) {
+		e.PutTrustRecord(next)
+	}
+	return nil
+}
