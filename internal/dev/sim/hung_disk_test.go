@@ -3,6 +3,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -58,5 +59,46 @@ func TestFourVotersFinishAColdStartInWhichADiskHangs(t *testing.T) {
 				s.verifyService(s.machines)
 			})
 		}
+	}
+}
+
+// TestHungColdStartSeeds reboots three voters under load, one of them with a restored disk,
+// and hangs a disk at a random point of the cold start.
+func TestHungColdStartSeeds(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			s := newScenario(t, Options{Seed: seed, MayFreeze: seed%2 == 0, MayRestoreSnapshots: seed%3 != 0})
+			s.runOperator()
+			load, order := startWorkload(s.cluster), s.random.Perm(voterCount)
+			restored, hung := s.machines[order[0]], drawElement(s.cluster, s.machines)
+			snapshot := restored.takeSnapshot()
+			s.runFor(s.drawDuration(time.Second, 2*time.Second))
+			load.stopped = true
+			restored.restoreSnapshot(snapshot, false)
+			s.machines[order[1]].bootMachine()
+			s.machines[order[2]].bootMachine()
+
+			remainingProbeCount := 1 + s.random.IntN(50)
+			s.network.intercept = func(_ link, envelope *wire.Envelope) bool {
+				if envelope.GetRecoveryProbe().GetAttempt() != 0 {
+					remainingProbeCount--
+				}
+				hung.process.isDiskHung = remainingProbeCount <= 0
+				return false
+			}
+			s.runFor(slowRecoveryTimeout)
+			s.verifyService(s.getOthers(hung))
+
+			s.network.intercept = nil
+			if s.drawChance(0.5) {
+				hung.killProcess()
+				hung.startProcess()
+			}
+			hung.process.repairHungDisk()
+			s.requireReady(s.machines...)
+			s.runFor(failoverTimeout)
+			s.verifyService(s.machines)
+			load.finishLoad(s.machines[0])
+		})
 	}
 }

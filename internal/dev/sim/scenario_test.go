@@ -24,6 +24,9 @@ var productionQuery = model.Query{Subject: "user:alice", Action: action, Resourc
 // defaultFirstSyncLeaseIndex is 0 outside TestWithoutSyncLeases.
 var defaultFirstSyncLeaseIndex uint64
 
+// usesDefaultSettings is true only within TestRecoveryWithDefaultSettings.
+var usesDefaultSettings bool
+
 // scenario is a ready cluster under a script. Its history is verified when the test ends.
 type scenario struct {
 	*cluster
@@ -38,6 +41,7 @@ func newScenario(t *testing.T, options Options) scenario {
 	t.Helper()
 	cryptotest.SetGlobalRandom(t, options.Seed)
 	options.FirstSyncLeaseIndex = cmp.Or(options.FirstSyncLeaseIndex, defaultFirstSyncLeaseIndex)
+	options.MayRestoreSnapshots = options.MayRestoreSnapshots || usesDefaultSettings
 	if *traceRuns {
 		options.Trace = os.Stdout
 	}
@@ -51,6 +55,9 @@ func newScenario(t *testing.T, options Options) scenario {
 	s.requireReady(s.machines...)
 	// The restart wait of the first boot ends, and the leader moves to the best site.
 	s.runFor(5 * time.Second)
+	if usesDefaultSettings {
+		s.runOperator()
+	}
 	return s
 }
 

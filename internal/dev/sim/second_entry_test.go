@@ -116,7 +116,18 @@ func TestLeadersWithTheEntriesOfAnImageNeedNoOperator(t *testing.T) {
 
 // Neither version was committed, but after a restart no holder knows that it has not cleared its own.
 func TestRestartedHoldersOfTwoVersionsNeedNoOperator(t *testing.T) {
-	s, resume := takeExactImage(t, Options{Seed: 1, MayFreeze: true, RetainLog: true}, scenario.getLeader)
+	t.Run("reboots with max_unconfirmed_outage", func(t *testing.T) { restartHoldersOfTwoVersions(t, false, (*machine).bootMachine) })
+	t.Run("crashes with the default settings", func(t *testing.T) {
+		restartHoldersOfTwoVersions(t, true, func(m *machine) {
+			m.killProcess()
+			m.startProcess()
+		})
+	})
+}
+
+func restartHoldersOfTwoVersions(t *testing.T, mayRestoreSnapshots bool, restart func(*machine)) {
+	options := Options{Seed: 1, MayFreeze: true, RetainLog: true, MayRestoreSnapshots: mayRestoreSnapshots}
+	s, resume := takeExactImage(t, options, scenario.getLeader)
 	leaderName := s.getLeader().name
 	appendOnlyAt := func(holderName string) {
 		s.network.intercept = func(path link, envelope *wire.Envelope) bool {
@@ -130,7 +141,9 @@ func TestRestartedHoldersOfTwoVersionsNeedNoOperator(t *testing.T) {
 	resume(true)
 	appendOnlyAt("a1")
 	s.network.intercept = nil
-	s.bootAll()
+	for _, m := range s.machines {
+		restart(m)
+	}
 	s.requireReady(s.machines...)
 	s.runFor(failoverTimeout)
 	s.verifyService(s.machines)
