@@ -13,6 +13,8 @@ A cold start needed two syncs on each of the five disks. If one disk hung after 
 | Undo the retirements | Helps only if a quorum had Raft IDs, and returns to an ID that was declared dead. |
 | **The voter with the hung disk offers its log position from memory** | Chosen. Its process still answers probes, so the cold start reads five positions and writes to four disks. Spin verifies it for three voters in 7.9 million states (`STALL`). |
 
+`TestHungColdStartSeeds` passed 120 seeds, each with a restored disk and a hang at a random probe.
+
 ## What still waits
 
 - The four proceed once the sync has hung for 10 s.

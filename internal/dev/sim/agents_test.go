@@ -3,13 +3,19 @@
 package sim
 
 import (
+	"flag"
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/protocol"
 	"polaris.example/grantd/internal/protocol/mirror"
 	"polaris.example/grantd/internal/protocol/sublease"
+	"polaris.example/grantd/internal/replica/witness"
 )
 
 // agentSeedCount is small because plain "go test" runs it. TestAgentSeedsReachEveryFaultAndCause runs more.
@@ -274,4 +280,118 @@ func TestIdleAgentStopsItsSubleasesUntilTheNextCheck(t *testing.T) {
 	if count := s.counts["agent: gets a snapshot"]; count != 1 {
 		t.Errorf("the agent got %d snapshots, expected only the first", count)
 	}
+}
+
+// The history checker verifies the local answers of these tests.
+
+// A check follows each update that has waited in the socket of a paused agent.
+func TestBufferedSubleaseAllowsNoRevokedGrant(t *testing.T) {
+	s := newScenario(t, Options{Seed: 1})
+	a, target := s.requireAgent("c1", "**"), s.requireGrant(s.machines[0], time.Hour)
+	s.expectLocalReason(a, pb.Reason_ALLOWED)
+	a.isPaused = true
+	s.requireRevoke(s.machines[0], target)
+	buffered := a.stream.toAgent.deliveries
+	if len(buffered) == 0 {
+		t.Fatal("no update waits for the agent")
+	}
+	a.isPaused, a.stream = false, nil
+	for _, update := range buffered {
+		update.deliver()
+		a.checkLocally(productionQuery)
+	}
+}
+
+// Without a witness, the counter follows the host clock, so both timebases step back.
+func TestStepBackOfAnAgentRevivesNoSublease(t *testing.T) {
+	for name, isPaused := range map[string]bool{"to before the anchor, in a pause": true, "into the sublease, after a tick": false} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t, Options{Seed: 1})
+			a, target := s.requireAgent("c1", "**"), s.requireGrant(s.machines[0], time.Hour)
+			s.expectLocalReason(a, pb.Reason_ALLOWED)
+			cutOffAt := s.now
+			a.isCutOff, a.isPaused = true, isPaused
+			s.requireRevoke(s.machines[0], target)
+			step := cutOffAt - s.now
+			if isPaused {
+				a.isPaused, step = false, step-time.Second
+			}
+			a.hostClock.BaseValue += step
+			a.counter.BaseValue += step
+			if decision, cause := a.checkLocally(productionQuery); cause == mirror.CauseNone {
+				t.Errorf("the agent answered %v, expected that it forwards the check", decision.Reason)
+			}
+		})
+	}
+}
+
+var agentJitter = flag.Duration("agent-jitter", 0, "the most that the network adds to a message in TestDeadAgentsAddNothingToAWrite")
+
+// measureWrites returns the p99 of 200 writes a second, in simulated time, and logs the share of local answers at the first agent.
+func measureWrites(s scenario, name string) time.Duration {
+	const duration = 4 * time.Second
+	var latencies []time.Duration
+	for offset := time.Duration(0); offset < duration; offset += 5 * time.Millisecond {
+		s.scheduleEvent(offset, func() {
+			start, query := s.now, model.Query{Subject: fmt.Sprint("user:", s.now), Action: action, Resource: "db/other"}
+			write := newGrantWrite(s.newOperationID(), query, time.Hour)
+			s.clients.sendWrite(s.drawMachine(), adminSubject, write, func(*pb.WriteResult, *apierror.Error) {
+				latencies = append(latencies, s.now-start)
+			})
+		})
+	}
+	previousCount := s.counts["agent: answers NO_GRANT"]
+	if len(s.agents) > 0 {
+		s.streamLocalChecks(s.agents[0], duration)
+	}
+	s.runFor(duration + time.Second)
+	slices.Sort(latencies)
+	p99 := latencies[len(latencies)*99/100]
+	s.t.Logf("%s: write p50 %v, p99 %v; %d of %d checks local", name, latencies[len(latencies)/2], p99,
+		s.counts["agent: answers NO_GRANT"]-previousCount, duration.Milliseconds())
+	return p99
+}
+
+func TestDeadAgentsAddNothingToAWrite(t *testing.T) {
+	s := newScenario(t, Options{Seed: 1, RetainLog: true})
+	withoutAgents := measureWrites(s, "no agents")
+	for _, m := range slices.Concat(s.machines, s.machines) {
+		s.requireAgent(m.name, "**").extraDelay = *agentJitter
+	}
+	s.runFor(2 * time.Second)
+	withAgents := measureWrites(s, "healthy agents")
+	for number, a := range s.agents[1:5] {
+		s.scheduleEvent(time.Duration(number)*time.Second, func() { a.isPaused = true })
+	}
+	if worst := max(withAgents, measureWrites(s, "an agent stops each second")); worst > withoutAgents+sublease.MaxDuration+sublease.Interval {
+		t.Errorf("the write p99 is %v with agents and %v without, expected a difference of about %v", worst, withoutAgents, sublease.MaxDuration)
+	}
+}
+
+// The grantors count ticks in place of their counters, so the phase of the crash within a tick decides how early a lease could end.
+func TestLeaseOutlastsItsSubleasesAtGrantorsThatCountTicks(t *testing.T) {
+	runWithSeveralSeeds(t, func(t *testing.T, seed uint64) {
+		for phase := time.Duration(0); phase < protocol.TickInterval; phase += 5 * time.Millisecond {
+			t.Run(fmt.Sprint(phase), func(t *testing.T) {
+				s := newScenario(t, Options{Seed: seed, RetainLog: true, CheckReplicaCount: 1})
+				parent, grantor, leader := s.getMachine("a3"), s.getMachine("a2"), s.getLeader()
+				s.requireAgent(parent.name, "**")
+				// Two voters honor no lease of the parent, so the first grantor to end its lease releases a write.
+				s.network.partitionMachines([]*machine{parent}, s.getOthers(parent, grantor, leader, s.getMachine("a1")))
+				s.runFor(time.Second + phase)
+				grantor.clockFaulty = true
+				grantor.setWitnessFault(witness.Fault{Mode: witness.ModeFrozen})
+				grantor.setHostRate(100)
+				parent.process.minTaskDelay = time.Hour
+				s.streamGrants(leader, 300*time.Millisecond)
+				s.runFor(200 * time.Millisecond)
+
+				ended := parent.process
+				ended.postEvent(ended.offerSubleases)
+				parent.killProcess()
+				grantor.process.postEvent(func() { grantor.process.node.ObserveExit(ended.exitNotice) })
+				s.runFor(time.Second)
+			})
+		}
+	})
 }

@@ -4,11 +4,13 @@ package sim
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/dev/history"
+	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/protocol"
 	"polaris.example/grantd/internal/replica/witness"
@@ -221,5 +223,54 @@ func TestCheckHeldForReleaseUsesNewEvidence(t *testing.T) {
 	s.runFor(time.Second)
 	if !held.Decided || held.Err == nil && held.Decision.Reason != pb.Reason_EXPIRED {
 		t.Errorf("the held check returned %v with error %v, expected EXPIRED or a refusal", held.Decision.Reason, held.Err)
+	}
+}
+
+// A freeze of all machines gives each replica the inputs of a wrong step, so both must end in the same refusal.
+func TestStatusNamesTheWayOutOfAClockRefusal(t *testing.T) {
+	const duration, bothCommands = 10 * time.Second, "`grantd recover confirm-disks`, and then `grantd recover accept-time`"
+	injectFault := func(fault witness.Fault) func(scenario) { return func(s scenario) { s.setAllWitnessFaults(fault) } }
+	for name, test := range map[string]struct {
+		inject         func(scenario)
+		expectedAction string
+	}{
+		"freeze":          {func(s scenario) { s.freezeMachines(s.machines, duration) }, bothCommands},
+		"step ahead":      {injectFault(witness.Fault{Offset: duration}), bothCommands},
+		"step back":       {injectFault(witness.Fault{Offset: -3 * time.Second}), "run `grantd recover accept-time`"},
+		"no time servers": {injectFault(witness.Fault{Uncertainty: maxUncertainty}), "max_clock_uncertainty"},
+		"no witnesses":    {injectFault(witness.Fault{Mode: witness.ModeSilent}), "`grantd doctor`"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t, Options{Seed: 1, MayFreeze: true, MayRestoreSnapshots: true})
+			target := s.requireGrant(s.machines[0], time.Hour)
+			test.inject(s)
+			s.runFor(failoverTimeout)
+			s.expectClockRefusals(time.Second)
+			s.requireRevoke(s.machines[0], target)
+			for _, m := range s.machines {
+				if status := m.getStatus(); status.WaitingFor == "" || !strings.Contains(status.OperatorAction, test.expectedAction) {
+					t.Fatalf("%s waits for %q with the action %q, expected %q", m.name, status.WaitingFor, status.OperatorAction, test.expectedAction)
+				}
+			}
+		})
+	}
+}
+
+// Each stall ends shortly before the grant does, so the delayed replies put the end inside the interval.
+func TestNetworkStallMakesNoQuorumCheckUncertainEarly(t *testing.T) {
+	const stallDuration, maxLead = 250 * time.Millisecond, 150 * time.Millisecond
+	s := newScenario(t, Options{Seed: 1, MayFreeze: true})
+	a1 := s.getMachine("a1")
+	s.stopVoters("b1", "b2")
+	for remaining := maxLead; remaining < 250*time.Millisecond; remaining += 15 * time.Millisecond {
+		expiresAt := model.TimeFromProto(s.requireGrant(a1, 1500*time.Millisecond).ExpiresAt)
+		s.streamChecks([]*machine{a1}, 1500*time.Millisecond, func(_ *machine, check protocol.Check) {
+			if lead := expiresAt.Sub(s.getTrueTime()); lead > maxLead && check.Decision.Reason == pb.Reason_VALIDITY_UNCERTAIN {
+				s.recordFailure("a check was uncertain %v before the end, expected at most %v", lead, maxLead)
+			}
+		}, modeQuorum)
+		s.runFor(expiresAt.Sub(s.getTrueTime()) - remaining - stallDuration)
+		s.stallLinks(s.getMachine("c1"), stallDuration)
+		s.runFor(2 * time.Second)
 	}
 }

@@ -4,13 +4,18 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/replica/witness"
+	"polaris.example/grantd/internal/wire"
 )
 
 // measureWrite returns the simulated time from a write's first attempt to its acknowledgement.
@@ -179,5 +184,49 @@ func TestPartlyRefusedBatchThatIsResentReportsNoFalseRefusal(t *testing.T) {
 		if result.Error != nil {
 			t.Fatalf("a grant that exists has the result %s", result.Error.Reason)
 		}
+	}
+}
+
+// a2 hears the isolated leader longest, so it has the longest log, and misses a failed election of the others.
+func TestVoterWithAStaleTermCampaignsAgain(t *testing.T) {
+	var latencies []time.Duration
+	for seed := range uint64(7) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			s := newScenario(t, Options{Seed: seed})
+			leader, healthy := s.getLeader(), s.getMachines("a1", "a2", "c1")
+			s.runFor(s.drawDuration(0, time.Second))
+			s.network.blockTraffic(s.machines, []*machine{leader})
+			s.network.blockTraffic([]*machine{leader}, s.getOthers(s.getMachine("a2")))
+			faulty := s.getOthers(append(healthy, leader)...)[0]
+			s.network.intercept = func(path link, envelope *wire.Envelope) bool {
+				message := &raftpb.Message{}
+				isRaft := envelope.GetRaft() != nil && proto.Unmarshal(envelope.GetRaft(), message) == nil
+				return path.from == faulty.name && isRaft && message.GetType() != raftpb.MsgPreVoteResp
+			}
+			latencies = append(latencies, s.measureWrite(s.getMachine("c1")))
+		})
+	}
+	// Raft's random timer disturbs some elections.
+	if slices.Sort(latencies); len(latencies) > 0 && latencies[len(latencies)/2] > 2200*time.Millisecond {
+		t.Errorf("the write took %v of simulated time, expected a median of at most 2.2s", latencies)
+	}
+}
+
+func TestLeaderWithAHungDiskHandsOverDuringAClockOutage(t *testing.T) {
+	s := newScenario(t, Options{Seed: 1})
+	leader := s.getLeader()
+	follower := s.getOthers(leader)[0]
+	target := s.requireGrant(follower, time.Hour)
+	s.setAllWitnessFaults(witness.Fault{Mode: witness.ModeSilent})
+	s.runFor(placementTimeout)
+	if !leader.isLeader() {
+		t.Fatalf("%s handed over without a hung disk", leader.name)
+	}
+	leader.process.minTaskDelay = time.Hour
+	for end := s.now + placementTimeout; s.now < end; s.runFor(50 * time.Millisecond) {
+		s.clients.sendWrite(follower, adminSubject, newRevokeWrite(s.newOperationID(), target.GrantId), ignoreWrite)
+	}
+	if name := follower.getStatus().Leader; name == leader.name || name == "" {
+		t.Errorf("the leader is %q, expected a voter whose disk works", name)
 	}
 }

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/replica/witness"
 	"polaris.example/grantd/internal/wire"
@@ -303,6 +305,73 @@ func TestForkStopsTheCluster(t *testing.T) {
 			}
 			s.failures = nil
 			s.requireQuarantine()
+		})
+	}
+}
+
+// A reboot restarts the link counter under a new epoch. The image then hears one heartbeat of b1, and afterwards only site a.
+func TestImageThatWasHeardAfterARebootFormsNoMajority(t *testing.T) {
+	for _, rebooted := range []string{"b1", "c1"} {
+		for clocks, takeImage := range map[string]func(*machine) func(){
+			"advanced": takeConcealedImage,
+			"stopped":  func(m *machine) func() { return takeMemoryImage(m, false) },
+		} {
+			t.Run(rebooted+" reboots, clocks "+clocks, func(t *testing.T) {
+				s := newScenario(t, Options{Seed: 1, MayFreeze: true})
+				b1, b2 := s.getMachine("b1"), s.getMachine("b2")
+				target := s.requireGrant(b1, time.Hour)
+				s.isolateNodes("a1", "a2")
+				resume := takeImage(s.getMachine("c1"))
+				s.requireRevoke(b1, target)
+				b2.killProcess()
+				s.getMachine(rebooted).bootMachine()
+				s.runFor(time.Second)
+				s.network.partitionMachines(s.getMachines("c1"), s.machines)
+				s.runFor(drainDuration)
+				resume()
+
+				hasHeartbeat := false
+				s.network.intercept = func(path link, envelope *wire.Envelope) (isDropped bool) {
+					if path == (link{"b1", "c1"}) && envelope.GetLinkHeartbeat() != nil && !hasHeartbeat {
+						hasHeartbeat = true
+						return false
+					}
+					return path.from == "b1" || path.to == "b1"
+				}
+				s.network.healPartitions()
+				s.expectNoMajority(s.getMachines("a1", "a2", "c1"), target)
+				b2.startProcess()
+				s.requireRevokeSurvives()
+			})
+		}
+	}
+}
+
+// Each boot draws its epochs at random, so a delayed message can have higher ones than the present link.
+// Its other epoch then differs too, or its link has made no round trip.
+func TestMessageOfAnEarlierBootCostsNoTrust(t *testing.T) {
+	for name, raiseEpoch := range map[string]func(*wire.Envelope){
+		"of the sender":                    func(envelope *wire.Envelope) { envelope.FromEpoch++; envelope.LinkCounter = 2 },
+		"of the recipient":                 func(envelope *wire.Envelope) { envelope.ToEpoch++; envelope.LinkCounter = 2 },
+		"of both, higher at the sender":    func(envelope *wire.Envelope) { envelope.FromEpoch++; envelope.ToEpoch-- },
+		"of both, higher at the recipient": func(envelope *wire.Envelope) { envelope.FromEpoch--; envelope.ToEpoch++ },
+		"of both, higher at both":          func(envelope *wire.Envelope) { envelope.FromEpoch++; envelope.ToEpoch++ },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t, Options{Seed: 1})
+			s.isolateNodes("a1", "b1")
+			s.runFor(failoverTimeout)
+			s.network.intercept = func(path link, envelope *wire.Envelope) bool {
+				if path == (link{"a2", "b2"}) && envelope.GetLinkHeartbeat() != nil {
+					s.network.intercept = nil
+					delayed := proto.CloneOf(envelope)
+					raiseEpoch(delayed)
+					s.network.sendEnvelope(path.from, path.to, delayed)
+				}
+				return false
+			}
+			s.runFor(failoverTimeout)
+			s.verifyService(s.getMachines("a2", "b2", "c1"))
 		})
 	}
 }

@@ -11,6 +11,7 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/replica/witness"
+	"polaris.example/grantd/internal/wire"
 )
 
 func listRaftIDs(machines []*machine) (raftIDs []string) {
@@ -298,4 +299,87 @@ func TestYoungMemoryImageRejoinsAtAHeartbeat(t *testing.T) {
 	if image.getStatus().RaftId == previousID {
 		t.Errorf("%s serves under the Raft ID %s of its image", image.name, previousID)
 	}
+}
+
+// TestImageSeeds starts each run with memory images, which TestSeeds injects only while no other clock or disk is faulty.
+func TestImageSeeds(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			s := newScenario(t, Options{
+				Seed: seed, MayFreeze: seed%5 != 0, RetainLog: seed%7 < 2, CheckReplicaCount: int(seed % 3 / 2),
+				MaxFloorAge: time.Duration(seed%2) * shortFloorAge,
+			})
+			s.runOperator()
+			load := startWorkload(s.cluster)
+			s.runFor(s.drawDuration(0, time.Second))
+			s.injectFault(fault{"memory image behind a partition", resumeImageBehindPartition}, s.drawTarget())
+			for range s.random.IntN(4) {
+				s.runFor(s.drawDuration(0, 4*time.Second))
+				s.injectFault(drawElement(s.cluster, slices.Concat(nodeFaults, clusterFaults)), s.drawTarget())
+			}
+			s.waitForRepairs()
+			s.requireReady(s.machines...)
+			s.runFor(failoverTimeout)
+			s.verifyService(s.machines)
+			load.finishLoad(s.machines[0])
+			load.stopped = true
+		})
+	}
+}
+
+// Releases before format 4 send no log summary, so only progress messages show the fork.
+// The image's VMClock device fails to report it.
+func TestForkStopsTheClusterWithoutLogSummaries(t *testing.T) {
+	for _, forkDuration := range []time.Duration{2 * time.Second, 6 * time.Second} {
+		t.Run(forkDuration.String(), func(t *testing.T) {
+			s, target := newUnverifiedScenario(t, Options{Seed: 1, MayFreeze: true, RetainLog: true, HasVMClock: true})
+			s.network.intercept = func(_ link, envelope *wire.Envelope) bool {
+				if probe := envelope.GetRecoveryProbe(); probe != nil {
+					probe.Log = nil
+				} else if offer := envelope.GetRecoveryStatus().GetOffer(); offer != nil {
+					offer.Log = nil
+				}
+				return false
+			}
+			s.isolateNodes("a1", "a2")
+			resume := takeConcealedImage(s.getMachine("c1"))
+			s.requireRevoke(s.getMachine("b1"), target)
+			s.runFor(2 * time.Second)
+			s.isolateNodes("b1", "b2")
+			resume()
+			s.runFor(forkDuration)
+			if len(s.failures) == 0 {
+				t.Fatal("the log did not fork")
+			}
+			// At first only site b can notice the fork. After its reboot, no counter exposes the image.
+			s.network.healPartitions()
+			s.network.blockTraffic(s.getMachines("b1", "b2"), s.getMachines("a1", "a2", "c1"))
+			s.runFor(500 * time.Millisecond)
+			s.getMachine("c1").bootMachine()
+			s.network.healPartitions()
+			s.runFor(5 * time.Second)
+			for _, m := range s.machines {
+				if status := m.getStatus(); status.Ready || status.RecoverySubject == "" || status.DisksUnverified {
+					t.Fatalf("%s is %s and waits for %q, expected a wait for accept-data-loss", m.name, status.Phase, status.WaitingFor)
+				}
+			}
+		})
+	}
+}
+
+// Sync leases would mask the absence of the rules that these scenarios test. Other clusters, and two images, still depend on them.
+func TestWithoutSyncLeases(t *testing.T) {
+	defaultFirstSyncLeaseIndex = withoutSyncLeases
+	defer func() { defaultFirstSyncLeaseIndex = 0 }()
+	t.Run("ConflictingAppendForksNoLog", TestConflictingAppendForksNoLog)
+	t.Run("ConsecutivePausesHideNoMemoryImage", TestConsecutivePausesHideNoMemoryImage)
+	t.Run("EarlierRepliesOfAnImageConfirmNoRound", TestEarlierRepliesOfAnImageConfirmNoRound)
+	t.Run("HeldReportKeepsARevokeUnreleased", TestHeldReportKeepsARevokeUnreleased)
+	t.Run("HeldReportKeepsARevokeUnreleasedWithoutLeaseReplies", TestHeldReportKeepsARevokeUnreleasedWithoutLeaseReplies)
+	t.Run("ImageThatWasHeardAfterARebootFormsNoMajority", TestImageThatWasHeardAfterARebootFormsNoMajority)
+	t.Run("LeaderFromAMemoryImageOverwritesNoEntry", TestLeaderFromAMemoryImageOverwritesNoEntry)
+	t.Run("SiteRegainsItsLeasesAfterEachOfRepeatedPartitions", TestSiteRegainsItsLeasesAfterEachOfRepeatedPartitions)
+	t.Run("SlowClocksOfTwoVotersHideNoMemoryImage", TestSlowClocksOfTwoVotersHideNoMemoryImage)
+	t.Run("UncorrectedFreezeHidesNoMemoryImage", TestUncorrectedFreezeHidesNoMemoryImage)
+	t.Run("YoungImageThatWasHeardFormsNoMajority", TestYoungImageThatWasHeardFormsNoMajority)
 }

@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -11,6 +12,8 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/protocol/membership"
+	"polaris.example/grantd/internal/state/kv"
+	"polaris.example/grantd/internal/storage/memorykv"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -134,4 +137,43 @@ func TestPreVotesOfAFormerLeaderPostponeNoColdStart(t *testing.T) {
 			s.expectReasonAt(s.machines, pb.Reason_REVOKED)
 		})
 	}
+}
+
+func TestTransferWithoutDiskSpaceIsReportedAndRetriedSlowly(t *testing.T) {
+	s := newScenario(t, Options{Seed: 1})
+	full := s.getMachine("c1")
+	s.requireGrant(full, time.Hour)
+	full.replaceDisk(memorykv.NewVolume())
+	full.volume.FailImports(kv.ErrNoSpace)
+	full.startProcess()
+	s.runFor(15 * time.Second)
+	if failureCount := s.counts["replica: transfer failed"]; failureCount == 0 || failureCount > 2 {
+		t.Errorf("%d transfers failed in 15 s, expected 1 or 2", failureCount)
+	}
+	status := full.getStatus()
+	if !strings.Contains(status.WaitingFor, "disk space") || !strings.Contains(status.OperatorAction, "Free space") {
+		t.Errorf("the replica waits for %q with operator action %q, expected both to name the space", status.WaitingFor, status.OperatorAction)
+	}
+	full.volume.FailImports(nil)
+	s.requireReady(full)
+	s.expectReasonAt(s.machines, pb.Reason_ALLOWED)
+	if waitingFor := full.getStatus().WaitingFor; waitingFor != "" {
+		t.Errorf("the ready replica waits for %q", waitingFor)
+	}
+}
+
+// The leader releases a later entry before each acknowledgement of c1 arrives.
+func TestDistantVoterRejoinsWhileEntriesAreReleased(t *testing.T) {
+	const oneWayDelay = 120 * time.Millisecond
+	s := newScenario(t, Options{Seed: 1, RetainLog: true})
+	s.network.intercept = func(path link, envelope *wire.Envelope) bool {
+		if path.from != "c1" && path.to != "c1" {
+			return false
+		}
+		p := s.getMachine(path.to).process
+		s.scheduleEvent(oneWayDelay, func() { p.postEvent(func() { p.node.Receive(path.from, envelope) }) })
+		return true
+	}
+	s.getMachine("c1").bootMachine()
+	s.requireReady(s.machines...)
 }
