@@ -47,6 +47,13 @@ func (t Time) String() string { return t.ToTime().Format(time.RFC3339Nano) }
 // Interval is a closed range of instants that is claimed to contain true time.
 type Interval struct{ Earliest, Latest Time }
 
+// TimeBounds is what a replica knows of the time without a decision interval. Latest is MaxTime if nothing bounds it.
+type TimeBounds struct {
+	Interval
+	// IsConfirmed is true if the bounds hold in spite of faulty voters. Otherwise they can rest on one machine's clocks.
+	IsConfirmed bool
+}
+
 // ToProto returns the API form of i.
 func (i Interval) ToProto() *pb.Interval {
 	return &pb.Interval{Earliest: i.Earliest.ToProto(), Latest: i.Latest.ToProto()}

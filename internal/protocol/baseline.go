@@ -11,25 +11,19 @@ import (
 func (k *timekeeper) tickBaseline(tick clock.Ticks) {
 	boot := k.environment.GetWitnessBoot()
 	k.tracker.LoadBaseline(boot)
-	k.tracker.LoadLowerBound(k.environment.ReadClocks())
 	k.tracker.Tick(k.environment.ReadClocks())
 	if tick%compactionInterval == 0 || k.baselineBootID != 0 && boot.ID != k.baselineBootID {
-		k.startBaselineSave(boot, tick)
+		k.startBaselineSave(boot)
 	}
 }
 
 // startBaselineSave stores the clock's baseline, so that a restart of all replicas forgets no step of the witnesses.
-func (k *timekeeper) startBaselineSave(boot clock.WitnessBoot, tick clock.Ticks) {
+func (k *timekeeper) startBaselineSave(boot clock.WitnessBoot) {
 	saved := k.tracker.GetSavedBaseline(boot, k.environment.ReadClocks())
-	if saved == nil && tick%compactionInterval == 0 {
-		// The floor is a stored lower bound too, unless a clock outage has stopped it.
-		saved = k.tracker.RenewSavedLowerBound(k.floor.Add(evidence.Lifetime), k.environment.ReadClocks())
-	}
 	if saved == nil || k.isSavingBaseline {
 		return
 	}
 	saved.FreezeDetected = k.hasFrozen
-	k.tracker.RecordSave(saved)
 	k.isSavingBaseline = true
 	if saved.BootId == boot.ID {
 		k.baselineBootID = boot.ID
@@ -45,8 +39,14 @@ func (k *timekeeper) startBaselineSave(boot clock.WitnessBoot, tick clock.Ticks)
 	})
 }
 
-func (k *timekeeper) publishTimeLowerBound() {
-	k.timeLowerBound.Store(int64(max(k.floor, k.tracker.AdvanceLowerBound(k.environment.ReadClocks()))))
+// publishTimeBounds raises the upper bound by the lifetime of an observation, so that it still holds when a caller reads it.
+func (k *timekeeper) publishTimeBounds() {
+	bounds, previous := k.tracker.GetTimeBounds(k.environment.ReadClocks()), k.timeBounds.Load()
+	bounds.Latest = max(bounds.Latest, k.floor).Add(evidence.Lifetime)
+	if previous == nil || bounds.IsConfirmed != previous.IsConfirmed ||
+		max(bounds.Earliest.Sub(previous.Earliest).Abs(), bounds.Latest.Sub(previous.Latest).Abs()) > TickInterval {
+		k.timeBounds.Store(new(bounds))
+	}
 }
 
 // expireWitnessAnswer counts ticks, so that a pause of the replica ends no step that the witness still shows.

@@ -1,10 +1,8 @@
 package protocol
 
-import "polaris.example/grantd/internal/protocol/clock"
-
 // detectFreeze ends the trust in a declaration that the machine never freezes, until the witnesses refute the
 // finding or the replica runs under MayFreeze. Nothing refutes the finding of an earlier process.
-func (k *timekeeper) detectFreeze(tick clock.Ticks) {
+func (k *timekeeper) detectFreeze() {
 	if k.config.MayFreeze || k.tracker.HasSavedFreeze() {
 		return
 	}
@@ -17,5 +15,5 @@ func (k *timekeeper) detectFreeze(tick clock.Ticks) {
 	} else {
 		k.config.Logger.Warn("the witnesses show that the machine was not frozen; the timebases of other voters are fast")
 	}
-	k.startBaselineSave(k.environment.GetWitnessBoot(), tick)
+	k.startBaselineSave(k.environment.GetWitnessBoot())
 }

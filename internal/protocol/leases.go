@@ -119,7 +119,6 @@ func (m *raftMember) handleLeaseRequest(from exchange.Identity, request *wire.Le
 	now := n.environment.ReadClocks()
 	reply.Evidence = n.clocks.tracker.GetLocalEvidence(now)
 	reply.Baseline = n.clocks.tracker.GetBaseline(now)
-	reply.LowerBoundUnixNanos = int64(n.clocks.tracker.GetSavedLowerBound(now))
 	m.attachLogPosition(reply)
 	m.sendTo(from.Node, from.RaftID, &wire.Envelope{Body: &wire.Envelope_LeaseReply{LeaseReply: reply}})
 }
@@ -142,7 +141,6 @@ func (m *raftMember) handleLeaseReply(from exchange.Identity, reply *wire.LeaseR
 			peer.ObserveRoundTrip(n.tick, now.MaxElapsedSince(sentAt))
 		}
 		n.clocks.tracker.ObserveBaseline(from.Node, reply.Baseline, sentAt, now)
-		n.clocks.tracker.ObserveLowerBound(from.Node, reply, sentAt, now)
 		n.clocks.tracker.ObserveRemote(from.Node, reply.Evidence, round, sentAt, now)
 		n.clocks.invalidateEstimate()
 	}

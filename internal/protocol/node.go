@@ -172,7 +172,7 @@ func (n *Node) Tick() {
 	// While an image is installed, the save of the baseline waits for a lock, and not for the disk.
 	n.diskWork.Tick(n.tick, n.clocks.isSavingBaseline && n.machine != nil)
 	n.tickLinks()
-	n.clocks.detectFreeze(n.tick)
+	n.clocks.detectFreeze()
 	if n.member != nil {
 		n.member.advanceTimers()
 	}
@@ -295,8 +295,8 @@ func (n *Node) Flush() {
 	}
 }
 
-// GetTimeLowerBound returns a time that has passed. Unlike the floor, it advances during a clock outage. Any thread may call it.
-func (n *Node) GetTimeLowerBound() model.Time { return model.Time(n.clocks.timeLowerBound.Load()) }
+// GetTimeBounds returns the bounds by which credentials are judged during a clock outage. Any thread may call it.
+func (n *Node) GetTimeBounds() model.TimeBounds { return *n.clocks.timeBounds.Load() }
 
 // getCluster returns the present tick, and what the replica knows of the other nodes.
 func (n *Node) getCluster() election.Cluster {

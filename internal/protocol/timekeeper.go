@@ -25,8 +25,8 @@ type timekeeper struct {
 	// floor is the time floor of the applied state.
 	floor model.Time
 	// estimate is nil when it must be recomputed.
-	estimate       *clock.Estimate
-	timeLowerBound atomic.Int64
+	estimate   *clock.Estimate
+	timeBounds atomic.Pointer[model.TimeBounds]
 
 	witnessBootID uint64
 	// polledAt is the tick of the local witness's last answer.

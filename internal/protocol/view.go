@@ -32,7 +32,7 @@ var (
 )
 
 func (n *Node) publishView() {
-	n.clocks.publishTimeLowerBound()
+	n.clocks.publishTimeBounds()
 	view := View{Machine: n.machine, Summary: n.summary, Estimate: n.clocks.getEstimate(), ClockFailure: n.clocks.getClockFailure()}
 	view.SentRound, view.Floor = n.sentRound, n.summary.Floor
 	switch m := n.member; {

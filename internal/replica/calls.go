@@ -115,8 +115,8 @@ func (r *Replica) GetReadiness() *apierror.Error {
 // GetSummary returns the applied state, which is not proved current.
 func (r *Replica) GetSummary() *tables.Summary { return r.node.GetView().GetSummary() }
 
-// GetTimeLowerBound returns a time that has passed. Unlike the floor, it advances during a clock outage.
-func (r *Replica) GetTimeLowerBound() model.Time { return r.node.GetTimeLowerBound() }
+// GetTimeBounds returns the bounds by which credentials are judged during a clock outage.
+func (r *Replica) GetTimeBounds() model.TimeBounds { return r.node.GetTimeBounds() }
 
 // AcceptDataLoss lets a cold start proceed although three or more disks are old, empty or unverified.
 func (r *Replica) AcceptDataLoss(caller *wire.Caller) error {

@@ -12,23 +12,31 @@ import (
 	"polaris.example/grantd/internal/wire"
 )
 
-// baselineBackend knows that lowerBound has passed.
-type baselineBackend struct {
+// outageBackend has no decision interval, and knows the time within bounds.
+type outageBackend struct {
 	*fakeBackend
-	lowerBound time.Time
+	bounds model.TimeBounds
 }
 
-func (b baselineBackend) GetTimeLowerBound() model.Time { return model.NewTime(b.lowerBound) }
+func (b outageBackend) GetTimeBounds() model.TimeBounds { return b.bounds }
 
-func TestRestartInAClockOutageRevivesNoExpiredCredential(t *testing.T) {
+func TestStatusJudgesATokenByTheTimeBoundsInAClockOutage(t *testing.T) {
 	f, now := newFixture(t), time.Now()
 	f.backend.floor.Store(now.Add(-2 * time.Hour).UnixNano())
 	f.options.VerifyToken = func(_ context.Context, remaining string) (*wire.Caller, *apierror.Error) {
 		return &wire.Caller{Subject: "user:admin", NotAfterUnixNanos: now.Add(requireValue(time.ParseDuration(remaining))).UnixNano()}, nil
 	}
-	client := f.startServer(baselineBackend{f.backend, now}).newClientWithChain()
-	for remaining, expected := range map[string]int{"-1h": http.StatusUnauthorized, "1h": http.StatusOK} {
-		statusCode, _ := client.sendHTTP(http.MethodGet, "/v1/status", nil, "Authorization", "Bearer "+remaining)
-		testutil.RequireEqual(t, "the status with a token that ends in "+remaining, statusCode, expected)
+	for interval, expectedCodes := range map[model.Interval]map[string]int{
+		{Earliest: model.NewTime(now), Latest: model.NewTime(now.Add(time.Minute))}: {
+			"-1h": http.StatusUnauthorized, "30s": http.StatusServiceUnavailable, "1h": http.StatusOK,
+		},
+		{Latest: model.MaxTime}: {"-1h": http.StatusServiceUnavailable, "1h": http.StatusServiceUnavailable},
+	} {
+		client := f.startServer(outageBackend{f.backend, model.TimeBounds{Interval: interval}}).newClientWithChain()
+		for remaining, expected := range expectedCodes {
+			statusCode, _ := client.sendHTTP(http.MethodGet, "/v1/status", nil, "Authorization", "Bearer "+remaining)
+			testutil.RequireEqual(t, "the status with a token that ends in "+remaining, statusCode, expected)
+		}
+		f.stopServer()
 	}
 }

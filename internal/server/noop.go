@@ -69,8 +69,8 @@ func (NoopBackend) StageNode(*wire.StagedNode) error { return errNoState }
 // GetSummary returns an empty state.
 func (NoopBackend) GetSummary() *tables.Summary { return noopSummary }
 
-// GetTimeLowerBound implements service.Replica.
-func (NoopBackend) GetTimeLowerBound() model.Time { return 0 }
+// GetTimeBounds implements service.Replica.
+func (NoopBackend) GetTimeBounds() model.TimeBounds { return model.TimeBounds{IsConfirmed: true} }
 
 // ConfirmDisks refuses.
 func (NoopBackend) ConfirmDisks(*wire.Caller) error { return errNoState }

@@ -130,9 +130,6 @@ func (s *Server) Serve(ctx context.Context, grpcSockets, httpSockets net.Listene
 		for wait.Sleep(ctx, healthInterval) == nil {
 			s.updateHealth()
 			s.Checks.ReportActivity()
-			if replica, isReplica := s.API.Backend.(*service.Backend); isReplica {
-				replica.ObserveFloor()
-			}
 		}
 	})
 	if replica, isReplica := s.API.Backend.(*service.Backend); isReplica {

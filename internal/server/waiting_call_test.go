@@ -9,6 +9,7 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/base/testutil"
+	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/protocol"
 	"polaris.example/grantd/internal/wire"
@@ -70,12 +71,14 @@ func TestCredentialExpiresWhileTheFloorStandsStill(t *testing.T) {
 	f.options.VerifyToken = func(_ context.Context, lifetime string) (*wire.Caller, *apierror.Error) {
 		return &wire.Caller{Subject: "user:admin", NotAfterUnixNanos: floor.Add(requireValue(time.ParseDuration(lifetime))).UnixNano()}, nil
 	}
-	client := f.startServer(f.backend).newClientWithChain()
+	now := model.NewTime(floor.Add(time.Second))
+	bounds := model.TimeBounds{Interval: model.Interval{Earliest: now, Latest: now}, IsConfirmed: true}
+	client := f.startServer(outageBackend{f.backend, bounds}).newClientWithChain()
 	sendRevocation := func(lifetime string) int {
 		body := `{"operation_id":"` + testOperationID + `","subject":"user:a"}`
 		statusCode, _ := client.postJSON("/v1/revoke-subject", body, "Authorization", "Bearer "+lifetime)
 		return statusCode
 	}
-	testutil.WaitUntil(t, testTimeout, "the token has expired", func() bool { return sendRevocation("100ms") == http.StatusUnauthorized })
+	testutil.RequireEqual(t, "the status with an expired token", sendRevocation("100ms"), http.StatusUnauthorized)
 	testutil.RequireEqual(t, "the status with a valid token", sendRevocation("1h"), http.StatusOK)
 }

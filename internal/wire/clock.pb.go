@@ -329,8 +329,6 @@ type SavedBaseline struct {
 	CoveringStep bool `protobuf:"varint,6,opt,name=covering_step,json=coveringStep,proto3" json:"covering_step,omitempty"`
 	// True if the machine has been frozen although its host_clock is continuous.
 	FreezeDetected bool `protobuf:"varint,7,opt,name=freeze_detected,json=freezeDetected,proto3" json:"freeze_detected,omitempty"`
-	// A time that had passed at the save. It is set only while the other fields cannot be renewed.
-	LowerBoundUnixNanos int64 `protobuf:"varint,8,opt,name=lower_bound_unix_nanos,json=lowerBoundUnixNanos,proto3" json:"lower_bound_unix_nanos,omitempty"`
 	// The bounds of true time less the witnesses' time after a step that several voters have seen. Both are 0 without one.
 	MinStepOffsetNanos int64 `protobuf:"zigzag64,9,opt,name=min_step_offset_nanos,json=minStepOffsetNanos,proto3" json:"min_step_offset_nanos,omitempty"`
 	MaxStepOffsetNanos int64 `protobuf:"zigzag64,10,opt,name=max_step_offset_nanos,json=maxStepOffsetNanos,proto3" json:"max_step_offset_nanos,omitempty"`
@@ -417,13 +415,6 @@ func (x *SavedBaseline) GetFreezeDetected() bool {
 	return false
 }
 
-func (x *SavedBaseline) GetLowerBoundUnixNanos() int64 {
-	if x != nil {
-		return x.LowerBoundUnixNanos
-	}
-	return 0
-}
-
 func (x *SavedBaseline) GetMinStepOffsetNanos() int64 {
 	if x != nil {
 		return x.MinStepOffsetNanos
@@ -465,7 +456,7 @@ const file_grantd_wire_v1_clock_proto_rawDesc = "" +
 	"\bBaseline\x12.\n" +
 	"\x13earliest_unix_nanos\x18\x01 \x01(\x10R\x11earliestUnixNanos\x12*\n" +
 	"\x11latest_unix_nanos\x18\x02 \x01(\x10R\x0flatestUnixNanos\x12 \n" +
-	"\vprovisional\x18\x03 \x01(\bR\vprovisional\"\xb0\x03\n" +
+	"\vprovisional\x18\x03 \x01(\bR\vprovisional\"\x81\x03\n" +
 	"\rSavedBaseline\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12#\n" +
 	"\rcounter_nanos\x18\x02 \x01(\x03R\fcounterNanos\x124\n" +
@@ -474,11 +465,10 @@ const file_grantd_wire_v1_clock_proto_rawDesc = "" +
 	"host_nanos\x18\x04 \x01(\x03R\thostNanos\x12#\n" +
 	"\rrefusing_step\x18\x05 \x01(\bR\frefusingStep\x12#\n" +
 	"\rcovering_step\x18\x06 \x01(\bR\fcoveringStep\x12'\n" +
-	"\x0ffreeze_detected\x18\a \x01(\bR\x0efreezeDetected\x123\n" +
-	"\x16lower_bound_unix_nanos\x18\b \x01(\x03R\x13lowerBoundUnixNanos\x121\n" +
+	"\x0ffreeze_detected\x18\a \x01(\bR\x0efreezeDetected\x121\n" +
 	"\x15min_step_offset_nanos\x18\t \x01(\x12R\x12minStepOffsetNanos\x121\n" +
 	"\x15max_step_offset_nanos\x18\n" +
-	" \x01(\x12R\x12maxStepOffsetNanosB&Z$polaris.example/grantd/internal/wireb\x06proto3"
+	" \x01(\x12R\x12maxStepOffsetNanosJ\x04\b\b\x10\tB&Z$polaris.example/grantd/internal/wireb\x06proto3"
 
 var (
 	file_grantd_wire_v1_clock_proto_rawDescOnce sync.Once

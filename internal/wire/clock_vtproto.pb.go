@@ -313,11 +313,6 @@ func (m *SavedBaseline) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x48
 	}
-	if m.LowerBoundUnixNanos != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LowerBoundUnixNanos))
-		i--
-		dAtA[i] = 0x40
-	}
 	if m.FreezeDetected {
 		i--
 		if m.FreezeDetected {
@@ -506,9 +501,6 @@ func (m *SavedBaseline) SizeVT() (n int) {
 	}
 	if m.FreezeDetected {
 		n += 2
-	}
-	if m.LowerBoundUnixNanos != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.LowerBoundUnixNanos))
 	}
 	if m.MinStepOffsetNanos != 0 {
 		n += 1 + protohelpers.SizeOfZigzag(uint64(m.MinStepOffsetNanos))
@@ -1265,25 +1257,6 @@ func (m *SavedBaseline) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.FreezeDetected = bool(v != 0)
-		case 8:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LowerBoundUnixNanos", wireType)
-			}
-			m.LowerBoundUnixNanos = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.LowerBoundUnixNanos |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 9:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MinStepOffsetNanos", wireType)

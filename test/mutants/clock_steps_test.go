@@ -11,7 +11,7 @@ const (
 	baselineFile       = "protocol/clock/baseline.go"
 	stepFile           = "protocol/clock/step.go"
 	freezeDetectorFile = "protocol/clock/freeze_detector.go"
-	reportedBoundsFile = "protocol/clock/reported_bounds.go"
+	timeBoundsFile     = "protocol/clock/time_bounds.go"
 	voterBaselinesFile = "protocol/clock/voter_baselines.go"
 )
 
@@ -53,7 +53,7 @@ var clockStepMutants = []mutant{
 	},
 	{
 		name:            "no saved baseline",
-		edits:           []edit{{"protocol/baseline.go", "k.startBaselineSave(boot, tick)", ""}},
+		edits:           []edit{{"protocol/baseline.go", "k.startBaselineSave(boot)", ""}},
 		scenario:        "TestNoRestartAdmitsALargeStepOfAllWitnesses",
 		expectedFailure: wrongTimeAdmitted,
 	},
@@ -216,30 +216,6 @@ var clockStepMutants = []mutant{
 		expectedFailure: wrongTimeAdmitted,
 	},
 	{
-		name:            "only a lease reply loads the saved lower bound",
-		edits:           []edit{{"protocol/baseline.go", "k.tracker.LoadLowerBound(k.environment.ReadClocks())", ""}},
-		scenario:        "TestTimePassesAcrossRebootsOfPartitionedMachinesInAClockOutage",
-		expectedFailure: `behind true time`,
-	},
-	{
-		name:            "a reboot forgets the lower bound",
-		edits:           []edit{{"protocol/clock/saved_baseline.go", "!t.savedLowerBound.isSet {", "false {"}},
-		scenario:        "TestTimePassesAcrossRebootsOfAllMachinesInAClockOutage",
-		expectedFailure: `behind true time`,
-	},
-	{
-		name:            "the lower bound is the floor",
-		edits:           []edit{{"protocol/baseline.go", "k.tracker.AdvanceLowerBound(k.environment.ReadClocks())", "0"}},
-		scenario:        "TestTimePassesAcrossARestartInAClockOutage",
-		expectedFailure: `behind true time`,
-	},
-	{
-		name:            "a frozen voter keeps its lower bound",
-		edits:           []edit{{voterBaselinesFile, "others.lowerBounds[narrowingVoterCount-1]", "0"}},
-		scenario:        "TestTimePassesAcrossAFreezeInAClockOutage",
-		expectedFailure: `behind true time`,
-	},
-	{
 		name:            "the return of a host clock is a step ahead",
 		edits:           []edit{{"protocol/continuity/host_step.go", "min(t.stepBack, ", "min(0, "}},
 		scenario:        "TestEveryBriefHostClockStepCostsNoTrustWhileASiteIsDown",
@@ -268,6 +244,30 @@ var clockStepMutants = []mutant{
 		edits:           []edit{{freezeDetectorFile, "t.isFreezeRefuted(now):", "false:"}},
 		scenario:        "TestWitnessesRefuteAFreezeThatTwoFastVotersFeign",
 		expectedFailure: `freeze_detected of c1 is true`,
+	},
+	{
+		name:            "time bounds begin at the second-highest baseline",
+		edits:           []edit{{timeBoundsFile, "Earliest: quorum.Earliest", "Earliest: max(quorum.Earliest, independent.lowerBounds[1])"}},
+		scenario:        "TestTimeBoundsStayConfirmedWithTwoFaultyVoters",
+		expectedFailure: `misses true time`,
+	},
+	{
+		name:            "time bounds end with the local baseline",
+		edits:           []edit{{timeBoundsFile, "Latest: hull.Latest}", "Latest: t.baseline.getInterval(now).Latest}"}},
+		scenario:        "TestTimeBoundsStayConfirmedWithTwoFaultyVoters",
+		expectedFailure: `misses true time`,
+	},
+	{
+		name:            "a provisional baseline confirms time bounds",
+		edits:           []edit{{timeBoundsFile, " && !origin.isProvisional", ""}},
+		scenario:        "TestTimeBoundsHoldAfterRebootsAndFreezes",
+		expectedFailure: `misses true time`,
+	},
+	{
+		name:            "two baselines confirm time bounds",
+		edits:           []edit{{timeBoundsFile, "{Interval: hull}", "{Interval: hull, IsConfirmed: true}"}},
+		scenario:        "TestTimeBoundsHoldAfterRebootsAndFreezes",
+		expectedFailure: `misses true time`,
 	},
 	{
 		name:            "the drift bound ends the refusal of a step",
@@ -317,90 +317,6 @@ var clockStepMutants = []mutant{
 		edits:           []edit{{"protocol/clock/saved_baseline.go", "saved.GetBootId() == boot.PreviousID", "false"}},
 		scenario:        "TestRestartsDirectlyAfterThoseOfTheWitnessesForgetNoStep",
 		expectedFailure: wrongTimeAdmitted,
-	},
-	{
-		name:            "voters share no lower bound",
-		edits:           []edit{{reportedBoundsFile, "origin == nil || !origin.isVoter", "origin == nil || true"}},
-		scenario:        "TestVotersShareTheLowerBoundAfterRebootsInAClockOutage",
-		expectedFailure: `behind true time`,
-	},
-	{
-		name:            "a voter's baseline raises no saved lower bound",
-		edits:           []edit{{reportedBoundsFile, "sent != nil && !sent.GetProvisional()", "false"}},
-		scenario:        "TestLowerBoundOutlastsTheLastBaselines",
-		expectedFailure: `behind true time`,
-	},
-	{
-		name:            "one voter's lower bound has no limit",
-		edits:           []edit{{reportedBoundsFile, "min(lowerBound, r.limit.getInterval(now).Latest)", "lowerBound"}},
-		scenario:        "TestOneFastVoterRaisesNoOtherLowerBound",
-		expectedFailure: `ahead of true time`,
-	},
-	{
-		name:            "a step of one voter's lower bound is ignored",
-		edits:           []edit{{reportedBoundsFile, "<= minBoundStep:", "<= time.Hour:"}},
-		scenario:        "TestOneVoterCorrectsTheLowerBoundsOfFour",
-		expectedFailure: `behind true time`,
-	},
-	{
-		name:            "two voters confirm no lower bound",
-		edits:           []edit{{reportedBoundsFile, "max(lowerBound, t.getConfirmedLowerBound(now))", "max(lowerBound, 0)"}},
-		scenario:        "TestTwoVotersCorrectTheLowerBoundOfASlowVoter",
-		expectedFailure: `behind true time`,
-	},
-	{
-		name:            "a voter with a baseline ignores the shared lower bound",
-		edits:           []edit{{voterBaselinesFile, "t.getConfirmedLowerBound(now)", "0"}},
-		scenario:        "TestRebootedVotersCorrectTheLowerBoundOfAFrozenBaseline",
-		expectedFailure: `behind true time`,
-	},
-	{
-		name:            "one rebooted voter confirms a fast lower bound",
-		edits:           []edit{{voterBaselinesFile, "others.count == quorumSize-1", "false"}},
-		scenario:        "TestRebootSpreadsNoLeadToVotersWithBaselines",
-		expectedFailure: `ahead of true time`,
-	},
-	{
-		name:            "correction of a lower bound expires with its replies",
-		edits:           []edit{{"protocol/baseline.go", "k.tracker.AdvanceLowerBound(", "k.tracker.GetLowerBound("}},
-		scenario:        "TestCorrectionOfAFrozenBaselineOutlastsItsVoters",
-		expectedFailure: `behind true time`,
-	},
-	{
-		name:            "correction of a lower bound outlasts a clock outage",
-		edits:           []edit{{"protocol/clock/baseline.go", "t.correctedLowerBound = baseline{}", ""}},
-		scenario:        "TestWitnessedTimeEndsTheLeadOfTwoFastVoters",
-		expectedFailure: `ahead of true time`,
-	},
-	{
-		name:            "every step of a lower bound counts at once",
-		edits:           []edit{{reportedBoundsFile, "s.stepCount == 1", "true"}},
-		scenario:        "TestOneFastVoterRaisesOtherLowerBoundsByAtMostOneStep",
-		expectedFailure: `ahead of true time`,
-	},
-	{
-		name:            "a long series of steps of a lower bound counts",
-		edits:           []edit{{reportedBoundsFile, "s.stepCount <= maxSeriesStepCount", "true"}},
-		scenario:        "TestOneFastVoterRaisesOtherLowerBoundsByAtMostOneStep",
-		expectedFailure: `ahead of true time`,
-	},
-	{
-		name:            "an interruption turns the gain of a lower bound into a step",
-		edits:           []edit{{reportedBoundsFile, "case r.isGaining &&", "case false &&"}},
-		scenario:        "TestInterruptedLinkSpreadsNoLeadOfAFastVoter",
-		expectedFailure: `ahead of true time`,
-	},
-	{
-		name:            "a replaced disk stores no lower bound",
-		edits:           []edit{{"protocol/clock/saved_baseline.go", "<= minLowerBound {", "<= minLowerBound || t.lastSaved == nil {"}},
-		scenario:        "TestReplacedDiskStoresTheAdoptedLowerBound",
-		expectedFailure: `behind true time`,
-	},
-	{
-		name:            "the saved lower bound outlasts an accepted time",
-		edits:           []edit{{"protocol/clock/saved_baseline.go", "|| t.baseline.isSet && !t.local.isProvisional {", "{"}},
-		scenario:        "TestAcceptedTimeLowersAnAdoptedLowerBound",
-		expectedFailure: `ahead of true time`,
 	},
 	{
 		name:            "a step of one witness is saved",

@@ -26,16 +26,6 @@ func TestLeadOfRunTimesAloneIsNoFreeze(t *testing.T) {
 	}
 }
 
-func TestTimePassesAcrossAFreezeInAClockOutage(t *testing.T) {
-	s := newScenario(t, Options{Seed: 1, MayFreeze: true})
-	s.setAllWitnessFaults(witness.Fault{Mode: witness.ModeSilent})
-	s.freezeMachines(s.machines[:1], 20*time.Second)
-	s.runFor(failoverTimeout)
-	if lag := s.getTrueTime().Sub(s.machines[0].process.node.GetTimeLowerBound()); lag < 0 || lag > maxUncertainty {
-		t.Errorf("the lower bound is %v behind true time, expected 0 to %v", lag, maxUncertainty)
-	}
-}
-
 func TestOneConfirmationCoversAStepWhileASiteIsDown(t *testing.T) {
 	s := newScenario(t, Options{Seed: 1, MayRestoreSnapshots: true})
 	running := s.getMachines("b1", "b2", "c1")

@@ -72,31 +72,6 @@ func TestSmallStepStaysCoveredBeyondTheDriftBound(t *testing.T) {
 	s.verifyService(s.machines)
 }
 
-// The server refuses a credential that has ended by GetTimeLowerBound.
-func TestTimePassesAcrossARestartInAClockOutage(t *testing.T) {
-	const outageDuration = 10 * time.Second
-	for name, restart := range map[string]func(*machine){
-		"restart":                   func(m *machine) { restartReplicas([]*machine{m}) },
-		"restart without a witness": func(m *machine) { m.killWitness(); restartReplicas([]*machine{m}) },
-		"restart of all":            func(m *machine) { restartReplicas(m.cluster.machines) },
-		"reboot":                    (*machine).bootMachine,
-	} {
-		t.Run(name, func(t *testing.T) {
-			s := newScenario(t, Options{Seed: 1})
-			b1 := s.getMachine("b1")
-			s.setAllWitnessFaults(witness.Fault{Mode: witness.ModeSilent})
-			s.runFor(outageDuration)
-			restart(b1)
-			if !s.runUntil(recoveryTimeout, func() bool { return b1.process.node.GetView().GetRefusal() == nil }) {
-				t.Fatal("b1 accepts no write")
-			}
-			if lag := s.getTrueTime().Sub(b1.process.node.GetTimeLowerBound()); lag < 0 || lag > maxUncertainty {
-				t.Errorf("the lower bound is %v behind true time, expected 0 to %v", lag, maxUncertainty)
-			}
-		})
-	}
-}
-
 func TestDetectedFreezeOutlastsARestartAndAReboot(t *testing.T) {
 	s := newScenario(t, Options{Seed: 1, CallersMayFreeze: true})
 	c1 := s.getMachine("c1")

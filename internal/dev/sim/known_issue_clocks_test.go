@@ -84,55 +84,6 @@ func TestKnownIssueDirectlyAcceptedTimeAdmitsASmallError(t *testing.T) {
 	testutil.ExpectFailure(t, "ahead of true time", s.takeFailures)
 }
 
-func TestKnownIssueDowntimeOfAllMachinesInAClockOutageProlongsCredentials(t *testing.T) {
-	const downtime = 10 * time.Second
-	s := newScenario(t, Options{Seed: 1, MarkBeyondRestore: true})
-	s.setAllWitnessFaults(witness.Fault{Mode: witness.ModeSilent})
-	for _, m := range s.machines {
-		m.killProcess()
-	}
-	s.runFor(downtime)
-	s.bootAll()
-	s.runFor(failoverTimeout)
-	testutil.ExpectFailure(t, "behind true time", func() error {
-		if lag := s.getTrueTime().Sub(s.machines[0].process.node.GetTimeLowerBound()); lag > downtime/2 {
-			return fmt.Errorf("the lower bound is %v behind true time", lag)
-		}
-		return nil
-	})
-}
-
-func TestKnownIssueRestartSpreadsTheLowerBoundOfAFastVoter(t *testing.T) {
-	s := startOutageWithoutBaselines(t)
-	c1 := s.getMachine("c1")
-	s.accelerateTimebases(c1)
-	restartReplicas(s.getMachines("a1"))
-	s.runFor(failoverTimeout)
-	testutil.ExpectFailure(t, "ahead of true time", func() error { return s.verifyLowerBounds(s.getOthers(c1)) })
-}
-
-// The others see the same as after a freeze of their own machines.
-func TestKnownIssueFirstStepOfAFastVoterSpreads(t *testing.T) {
-	s := startOutageWithoutBaselines(t)
-	c1 := s.getMachine("c1")
-	setTimebaseRates(c1, 50)
-	s.runFor(time.Second)
-	testutil.ExpectFailure(t, "ahead of true time", func() error { return s.verifyLowerBounds(s.getOthers(c1)) })
-}
-
-// The rebooted voters inherit the second-highest lower bound, and the correct baseline of c1 then looks like a fast one.
-func TestKnownIssueTwoFreezesAndTwoRebootsInAClockOutageProlongCredentials(t *testing.T) {
-	s := startClockOutage(t)
-	s.freezeMachines(s.getMachines("b1", "b2"), 20*time.Second)
-	s.runFor(failoverTimeout)
-	s.requireLowerBounds(s.machines)
-	for _, m := range s.getMachines("a1", "a2") {
-		m.bootMachine()
-	}
-	s.runFor(failoverTimeout)
-	testutil.ExpectFailure(t, "behind true time", func() error { return s.verifyLowerBounds(s.machines) })
-}
-
 // The three voters see the same as after a step of all witnesses, so they cover the baseline of the frozen one.
 func TestKnownIssueFreezeOfTheLastVoterWithABaselineWidensIntervals(t *testing.T) {
 	s := newScenario(t, Options{Seed: 1, MayFreeze: true, MarkBeyondRestore: true})
@@ -146,14 +97,4 @@ func TestKnownIssueFreezeOfTheLastVoterWithABaselineWidensIntervals(t *testing.T
 	s.streamChecks(running, time.Second, ignoreCheck)
 	s.runFor(time.Second)
 	testutil.ExpectFailure(t, "wider than max_clock_uncertainty", s.takeFailures)
-}
-
-func TestKnownIssueRestartForgetsTheCorrectionOfAFrozenBaseline(t *testing.T) {
-	s := startClockOutage(t)
-	frozen := s.getMachines("b2", "c1")
-	s.freezeMachines(frozen, 20*time.Second)
-	s.stopVoters("a1", "a2")
-	restartReplicas(frozen)
-	s.runFor(failoverTimeout)
-	testutil.ExpectFailure(t, "behind true time", func() error { return s.verifyLowerBounds(frozen) })
 }

@@ -45,39 +45,6 @@ func TestAcceptedTimeEndsTheWaitForALostBaseline(t *testing.T) {
 	s.requireReady(rebooted...)
 }
 
-func TestTimePassesAcrossRebootsOfAllMachinesInAClockOutage(t *testing.T) {
-	rebootAllInAClockOutage(t, false)
-}
-
-// A partitioned voter receives no lease reply, so it depends on its own saved lower bound.
-func TestTimePassesAcrossRebootsOfPartitionedMachinesInAClockOutage(t *testing.T) {
-	rebootAllInAClockOutage(t, true)
-}
-
-func rebootAllInAClockOutage(t *testing.T, isPartitioned bool) {
-	// The lower bound is saved once a second.
-	const maxLoss = 1500 * time.Millisecond
-	s := newScenario(t, Options{Seed: 1, MarkBeyondRestore: true})
-	s.runFor(2 * time.Second)
-	s.setAllWitnessFaults(witness.Fault{Mode: witness.ModeSilent})
-	for rebootCount := 1; rebootCount <= 3; rebootCount++ {
-		s.runFor(10 * time.Second)
-		if isPartitioned {
-			for _, m := range s.machines {
-				s.network.partitionMachines([]*machine{m}, s.getOthers(m))
-			}
-		}
-		s.bootAll()
-		s.runFor(failoverTimeout)
-		maxLag := time.Duration(rebootCount) * maxLoss
-		for _, m := range s.machines {
-			if lag := s.getTrueTime().Sub(m.process.node.GetTimeLowerBound()); lag < 0 || lag > maxLag {
-				t.Fatalf("the lower bound of %s is %v behind true time after %d reboots, expected 0 to %v", m.name, lag, rebootCount, maxLag)
-			}
-		}
-	}
-}
-
 // The step agrees with the baseline of the frozen voter, whose reply reaches the rebooted voters before that of c1.
 func TestRebootedVotersAdoptNoFrozenBaselineThatArrivesFirst(t *testing.T) {
 	const freezeDuration = 4 * time.Second
@@ -109,33 +76,6 @@ func TestRestartsDirectlyAfterThoseOfTheWitnessesForgetNoStep(t *testing.T) {
 			s.expectClockRefusals(failoverTimeout)
 			s.setAllWitnessFaults(witness.Fault{})
 			s.requireNarrowIntervals()
-		})
-	}
-}
-
-// No voter has a baseline after the reboots, so only the others' lower bounds can correct that of c1.
-func TestVotersShareTheLowerBoundAfterRebootsInAClockOutage(t *testing.T) {
-	const faultDuration, maxLag = 10 * time.Second, 2 * time.Second
-	for name, injectFault := range map[string]func(scenario, *machine){
-		"restored disk":     func(s scenario, m *machine) { s.runFor(faultDuration); m.restoreDisk(); m.startProcess() },
-		"stopped replica":   func(s scenario, m *machine) { m.killProcess(); s.runFor(faultDuration); m.startProcess() },
-		"frozen host clock": func(s scenario, m *machine) { m.setHostRate(0); s.runFor(faultDuration) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			s := newScenario(t, Options{Seed: 1, MarkBeyondRestore: true})
-			c1 := s.getMachine("c1")
-			s.runFor(2 * time.Second)
-			c1.backUpDisk()
-			s.setAllWitnessFaults(witness.Fault{Mode: witness.ModeSilent})
-			s.bootAll()
-			s.runFor(failoverTimeout)
-			injectFault(s, c1)
-			if !s.runUntil(recoveryTimeout, func() bool { return c1.process.node.GetView().GetRefusal() == nil }) {
-				t.Fatal("c1 accepts no write")
-			}
-			if lag := s.getTrueTime().Sub(c1.process.node.GetTimeLowerBound()); lag < 0 || lag > maxLag {
-				t.Errorf("the lower bound is %v behind true time, expected 0 to %v", lag, maxLag)
-			}
 		})
 	}
 }

@@ -114,6 +114,12 @@ func IsRevocation(write *pb.Write) bool {
 	return kind != nil && kind.Class == pb.WriteDeclaration_REVOCATION
 }
 
+// IsRepair reports whether write changes the cluster itself, which needs no clock.
+func IsRepair(write *pb.Write) bool {
+	kind := GetKind(write)
+	return kind != nil && kind.Class == pb.WriteDeclaration_REPAIR
+}
+
 // AreRevocations reports whether every element of writes is a revocation.
 func AreRevocations(writes []*pb.Write) bool {
 	return !slices.ContainsFunc(writes, func(write *pb.Write) bool { return !IsRevocation(write) })

@@ -99,7 +99,6 @@ func (t *Tracker) narrowBaseline(estimate *Estimate) {
 	}
 	t.baseline, t.maxWitnessLead = newBaseline(witnessed, now), 0
 	t.coveredStep, t.commonStep, t.local.isProvisional = coveredStep{}, stepOffset{}, false
-	t.correctedLowerBound = baseline{}
 }
 
 // Tick must be called every TickInterval. A timer can be late but not early, so the ticks

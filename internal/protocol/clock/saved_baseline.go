@@ -1,12 +1,8 @@
 package clock
 
 import (
-	"cmp"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
-	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -69,35 +65,4 @@ func (t *Tracker) LoadBaseline(boot WitnessBoot) {
 		savedAt := Reading{Host: time.Duration(saved.GetHostNanos()), Counter: time.Duration(saved.GetCounterNanos()) + boot.CounterOffset}
 		t.baseline = newBaseline(decodeBaseline(saved.GetBaseline()), savedAt)
 	}
-}
-
-// LoadLowerBound continues the previous process's lower bound from now. Unlike its baseline, that holds after a reboot too.
-func (t *Tracker) LoadLowerBound(now Reading) {
-	saved := t.config.SavedBaseline
-	if saved != nil && !t.savedLowerBound.isSet {
-		lowerBound := max(decodeBaseline(saved.GetBaseline()).Earliest, model.Time(saved.GetLowerBoundUnixNanos()))
-		t.savedLowerBound = newBaseline(model.Interval{Earliest: lowerBound, Latest: lowerBound}, now)
-	}
-}
-
-// GetSavedLowerBound returns 0 once the replica has a baseline, which an accepted time can have moved back.
-func (t *Tracker) GetSavedLowerBound(now Reading) model.Time {
-	if !t.savedLowerBound.isSet || t.baseline.isSet && !t.local.isProvisional {
-		return 0
-	}
-	return t.savedLowerBound.getInterval(now).Earliest
-}
-
-// RecordSave records that saved is being stored.
-func (t *Tracker) RecordSave(saved *wire.SavedBaseline) { t.lastSaved = saved }
-
-// RenewSavedLowerBound returns the last saved baseline, if any, with the present lower bound, or nil unless that exceeds minLowerBound.
-func (t *Tracker) RenewSavedLowerBound(minLowerBound model.Time, now Reading) *wire.SavedBaseline {
-	lowerBound := t.GetLowerBound(now)
-	if lowerBound <= minLowerBound {
-		return nil
-	}
-	saved := cmp.Or(proto.CloneOf(t.lastSaved), &wire.SavedBaseline{})
-	saved.LowerBoundUnixNanos = int64(lowerBound)
-	return saved
 }

@@ -58,8 +58,6 @@ type source struct {
 	isProvisional bool
 	// These describe the latest reply, even if it came too late to count.
 	hasEvidence, lacksBaseline bool
-	// reportedBound is unused for the local witness.
-	reportedBound reportedBound
 }
 
 // Tracker holds the latest evidence of each witness. It is not safe for concurrent use.
@@ -100,14 +98,6 @@ type Tracker struct {
 	hasReply     bool
 	firstReplyAt Reading
 
-	// savedLowerBound continues the lower bound in config.SavedBaseline from the start of this process, or a higher one of another voter.
-	// Its upper bound is unused.
-	savedLowerBound baseline
-	// correctedLowerBound continues the highest lower bound by which other voters have corrected the baseline.
-	correctedLowerBound baseline
-	// lastSaved is config.SavedBaseline, or the argument of the last RecordSave.
-	lastSaved *wire.SavedBaseline
-
 	// votes is the buffer of collectVotes.
 	votes []vote
 }
@@ -119,7 +109,7 @@ func NewTracker(config TrackerConfig) *Tracker {
 		config.Verify = evidence.VerifyEd25519
 	}
 	return &Tracker{
-		config: config, local: source{node: config.Node}, localError: errLocalMissing, lastSaved: config.SavedBaseline,
+		config: config, local: source{node: config.Node}, localError: errLocalMissing,
 		refusal: stepRefusal{isActive: config.SavedBaseline.GetRefusingStep()}, isCoveringStep: config.SavedBaseline.GetCoveringStep(),
 		commonStep: stepOffset{
 			lower: time.Duration(config.SavedBaseline.GetMinStepOffsetNanos()), upper: time.Duration(config.SavedBaseline.GetMaxStepOffsetNanos()),
@@ -141,9 +131,6 @@ func (t *Tracker) SetNodes(nodes []*pb.Node) {
 			countedKeys = append(countedKeys, next.keys...)
 		}
 		previous := t.findSource(next.node)
-		if previous != nil {
-			next.reportedBound = previous.reportedBound
-		}
 		if previous != nil && containsKey(next.keys, previous.latest.key) {
 			next.latest, next.round = previous.latest, previous.round
 			next.baseline, next.sentBaseline, next.hasStep = previous.baseline, previous.sentBaseline, previous.hasStep

@@ -48,8 +48,7 @@ func (t *Tracker) iterateVoterBaselines(now Reading) iter.Seq[model.Interval] {
 	return func(yield func(model.Interval) bool) {
 		for index := range t.remotes {
 			other := &t.remotes[index].baseline
-			isRecent := other.isSet && now.MaxElapsedSince(other.reading) < evidence.Lifetime
-			if isRecent && !t.remotes[index].isProvisional && !yield(other.getInterval(now)) {
+			if other.isRecent(now) && !t.remotes[index].isProvisional && !yield(other.getInterval(now)) {
 				return
 			}
 		}
@@ -127,7 +126,6 @@ func (t *Tracker) getMovedBaseline(target, witnessed model.Interval, now Reading
 func (t *Tracker) replaceBaseline(next baseline) {
 	if next.isSet {
 		t.baseline, t.refusal, t.maxWitnessLead, t.tickedTime = next, stepRefusal{}, 0, 0
-		t.correctedLowerBound = baseline{}
 		t.coveredStep, t.commonStep = coveredStep{}, stepOffset{}
 	}
 }
@@ -225,22 +223,4 @@ func (t *Tracker) discardBaseline() {
 	t.commonStep, t.hasDiscardedBaseline = stepOffset{}, true
 	// The step was one from the discarded baseline, so no heartbeat may provide a replacement for that.
 	t.ExpireAnswer()
-}
-
-// GetLowerBound returns a time that has passed, and needs no witness for that. It returns 0 if no baseline is known.
-func (t *Tracker) GetLowerBound(now Reading) model.Time {
-	var others quorumBounds
-	for other := range t.iterateVoterBaselines(now) {
-		others.addInterval(other)
-	}
-	if !t.baseline.isSet {
-		return max(others.lowerBounds[0], t.GetSavedLowerBound(now))
-	}
-	// Without a witness, nothing repairs the baseline after a freeze.
-	lowerBound := max(t.baseline.getInterval(now).Earliest, others.lowerBounds[narrowingVoterCount-1], t.GetSavedLowerBound(now))
-	if others.count >= quorumSize || t.local.isVoter && others.count == quorumSize-1 {
-		// A rebooted voter inherits these baselines. Until then, it can repeat the lead of one fast voter.
-		return lowerBound
-	}
-	return max(lowerBound, t.getConfirmedLowerBound(now))
 }

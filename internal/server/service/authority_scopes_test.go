@@ -58,7 +58,7 @@ func TestFileThatCannotBeRecordedWholeLeavesNoEarlierRecord(t *testing.T) {
 	testutil.RequireEqual(t, "the scopes of a large file", len(recordSubjects(slices.Repeat([]string{strings.Repeat("a", 500)}, 2000)...)), 0)
 }
 
-func (machineReplica) GetTimeLowerBound() model.Time { return 0 }
+func (machineReplica) GetTimeBounds() model.TimeBounds { return model.TimeBounds{IsConfirmed: true} }
 
 func (machineReplica) Read(context.Context, *wire.Caller, func(*queries.Reader, model.Interval) error) error {
 	return apierror.New(apierror.NoQuorum, "no majority")

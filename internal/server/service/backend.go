@@ -35,7 +35,7 @@ type Replica interface {
 	Write(ctx context.Context, caller *wire.Caller, writes []*pb.Write) ([]*pb.WriteResult, error)
 	GetStatus() *pb.GetStatusResponse
 	GetSummary() *tables.Summary
-	GetTimeLowerBound() model.Time
+	GetTimeBounds() model.TimeBounds
 	StageNode(staged *wire.StagedNode) error
 	AcceptDataLoss(caller *wire.Caller) error
 	ConfirmDisks(caller *wire.Caller) error
@@ -64,8 +64,7 @@ type service struct {
 	pb.UnimplementedElevationServiceServer
 	pb.UnimplementedAuditServiceServer
 	Options
-	refusals     refusalLimiter
-	stalledFloor stalledFloor
+	refusals refusalLimiter
 }
 
 // Backend adapts a service to server.Backend.
@@ -118,12 +117,17 @@ func (b *Backend) ServeSessions(ctx context.Context, credentials session.Credent
 	return b.sessions.ServeSessions(ctx, credentials, transport)
 }
 
-// AuthenticateCaller implements authn.Validator. The applied state can be ahead of the released
-// state or behind it, so only a read refuses a caller. If that cannot decide, its failure is the result.
+// AuthenticateCaller implements authn.Validator.
 func (s *service) AuthenticateCaller(ctx context.Context, caller *wire.Caller) *apierror.Error {
+	return cmp.Or(s.authenticateForRevocation(ctx, caller), s.checkValidityUnlessReady(caller))
+}
+
+// authenticateForRevocation admits a credential whose validity is undecided. The applied state can be ahead of the released
+// state or behind it, so only a read refuses a caller. If that cannot decide, its failure is the result.
+func (s *service) authenticateForRevocation(ctx context.Context, caller *wire.Caller) *apierror.Error {
 	refusal := s.authenticateByAppliedState(caller)
 	if refusal == nil {
-		return s.stalledFloor.checkExpiry(caller, s.Replica.GetTimeLowerBound())
+		return s.checkKnownExpiry(caller)
 	}
 	failure := apierror.From(
 		s.readStateForSubject(ctx, authn.RefusedSubject, caller, func(*queries.Reader, model.Interval) error { return nil }),
@@ -141,11 +145,11 @@ func (s *service) authenticateWithoutQuorum(ctx context.Context, caller *wire.Ca
 	}
 	// The recorded scopes may be those of restored disks, and cannot change before the recovery that needs this call.
 	if errors.Is(s.authenticateByAppliedState(caller), access.ErrScopeExceeded) {
-		return s.stalledFloor.checkExpiry(caller, s.Replica.GetTimeLowerBound())
+		return s.checkLocalValidity(caller)
 	}
-	failure := s.AuthenticateCaller(ctx, caller)
+	failure := s.authenticateForRevocation(ctx, caller)
 	if failure == nil {
-		return nil
+		return s.checkLocalValidity(caller)
 	}
 	return cmp.Or(s.authenticateByAppliedState(caller), failure)
 }
@@ -159,5 +163,5 @@ func (s *service) authenticateByAppliedState(caller *wire.Caller) *apierror.Erro
 func (s *service) IsCredentialValid(caller *wire.Caller, margin time.Duration) bool {
 	summary := s.Replica.GetSummary()
 	return summary.Access.IsCredentialValid(caller, summary.Floor.Add(margin)) &&
-		s.stalledFloor.checkExpiry(caller, s.Replica.GetTimeLowerBound()) == nil
+		s.checkKnownExpiry(caller) == nil
 }

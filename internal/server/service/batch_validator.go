@@ -27,12 +27,15 @@ type batchValidator struct {
 }
 
 func (v *batchValidator) validateWrite(ctx context.Context, write *pb.Write) *apierror.Error {
+	if failure := v.service.checkValidityForWrite(v.caller, write); failure != nil {
+		return failure
+	}
 	if failure := state.ValidateRetry(write); failure != nil || validateAgainstState(v.service.Replica.GetSummary(), write) == nil {
 		return failure
 	}
 	if v.confirmed == nil {
 		v.request.EndStep()
-		if err := v.service.readState(ctx, v.caller, func(reader *queries.Reader, _ model.Interval) (err error) {
+		if err := v.service.readStateForSubject(ctx, v.caller.GetSubject(), v.caller, func(reader *queries.Reader, _ model.Interval) (err error) {
 			v.confirmed = reader.GetSummary()
 			v.retries, err = reader.FindRetries(v.caller, &pb.BatchWriteRequest{Writes: v.writes})
 			return err

@@ -20,7 +20,7 @@ type observedReplica struct {
 	onWrite func()
 }
 
-func (r observedReplica) GetTimeLowerBound() model.Time { return r.fixture.Now }
+func (observedReplica) GetTimeBounds() model.TimeBounds { return model.TimeBounds{IsConfirmed: true} }
 
 func (r observedReplica) Write(context.Context, *wire.Caller, []*pb.Write) ([]*pb.WriteResult, error) {
 	r.onWrite()

@@ -141,7 +141,14 @@ func runQuery[Request, Response any](ctx context.Context, s *service,
 
 // readState runs a linearizable query in slices, each a long step of caller.
 func (s *service) readState(ctx context.Context, caller *wire.Caller, query func(*queries.Reader, model.Interval) error) error {
-	return s.readStateForSubject(ctx, caller.GetSubject(), caller, query)
+	return s.readStateForSubject(ctx, caller.GetSubject(), caller, func(reader *queries.Reader, interval model.Interval) error {
+		if interval.Latest == model.MaxTime {
+			if failure := s.checkValidityWithoutClock(caller); failure != nil {
+				return failure
+			}
+		}
+		return query(reader, interval)
+	})
 }
 
 func (s *service) readStateForSubject(
@@ -189,7 +196,7 @@ func (s *service) chargeRemovalReports(
 // result, and the others run. Writes that are all revocations are urgent.
 func (s *service) runWrites(ctx context.Context, caller *wire.Caller, writes []*pb.Write) ([]*pb.WriteResult, error) {
 	// Apply authenticates again, but by then the writes are in the log.
-	if err := s.AuthenticateCaller(ctx, caller); err != nil {
+	if err := s.authenticateForRevocation(ctx, caller); err != nil {
 		return nil, err
 	}
 	class := admission.Write

@@ -38,7 +38,8 @@ func (s *service) GetStatus(ctx context.Context, _ *pb.GetStatusRequest) (*pb.Ge
 	policy := s.Replica.GetSummary().Access
 	// "grantd node replace" needs the details without a quorum, and issues a certificate for that subject with the authority's key.
 	isStaging := caller.GetSubject() == trustsync.StagingSubject && caller.GetCertificateSerial() != ""
-	if !isStaging && !policy.IsRecoveryCaller(caller) && mayLackRevocations(status) {
+	isUndecided := !status.GetReady() && s.checkValidityWithoutClock(caller) != nil
+	if !isStaging && !policy.IsRecoveryCaller(caller) && (isUndecided || mayLackRevocations(status)) {
 		return withholdDetails(status), nil
 	}
 	status.Authorities = s.Trust.ListAuthorities(policy, caller)

@@ -1,0 +1,81 @@
+package service
+
+import (
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/model/writekind"
+	"polaris.example/grantd/internal/state/access"
+	"polaris.example/grantd/internal/wire"
+)
+
+// During a clock outage the time floor stops, so a credential is judged by the replica's time bounds. It is valid, expired
+// or undecided. An undecided credential can make only writes that add no access, and gets a clock error for other calls.
+
+// checkValidity returns nil only if caller's credential is valid throughout bounds.
+func checkValidity(caller *wire.Caller, bounds model.Interval) *apierror.Error {
+	switch notAfter := model.Time(caller.GetNotAfterUnixNanos()); {
+	case notAfter > bounds.Latest || notAfter == model.MaxTime:
+		return nil
+	case notAfter <= bounds.Earliest:
+		return access.NewExpiryError(caller)
+	default:
+		return apierror.New(apierror.ClockEvidenceMissing,
+			"the replica has no clock, and cannot decide whether the credential of %s has reached its expiry at %s; revocations still work",
+			model.Quote(caller.GetSubject()), notAfter)
+	}
+}
+
+// checkKnownExpiry refuses only a credential that has certainly expired.
+func (s *service) checkKnownExpiry(caller *wire.Caller) *apierror.Error {
+	if bounds := s.Replica.GetTimeBounds(); bounds.IsConfirmed && model.Time(caller.GetNotAfterUnixNanos()) <= bounds.Earliest {
+		return access.NewExpiryError(caller)
+	}
+	return nil
+}
+
+// checkValidityWithoutClock refuses a credential that is expired or undecided.
+func (s *service) checkValidityWithoutClock(caller *wire.Caller) *apierror.Error {
+	bounds := s.Replica.GetTimeBounds()
+	if !bounds.IsConfirmed {
+		bounds.Interval = model.Interval{Latest: model.MaxTime}
+	}
+	return checkValidity(caller, bounds.Interval)
+}
+
+// checkValidityUnlessReady is checkValidityWithoutClock for a call that takes no decision interval of its own.
+// The floor of a ready replica follows the clock, and has judged the credential already.
+func (s *service) checkValidityUnlessReady(caller *wire.Caller) *apierror.Error {
+	failure := s.checkValidityWithoutClock(caller)
+	if failure == nil {
+		return nil
+	}
+	// A replica without a quorum reports that, because it also explains why too few voters confirm the bounds.
+	if refusal := s.Replica.GetReadiness(); refusal == nil || refusal.Reason == apierror.NoQuorum || refusal.Reason == apierror.Recovering {
+		return refusal
+	}
+	return failure
+}
+
+// checkLocalValidity judges the caller of a call about this replica alone, by bounds that no other voter need confirm.
+// Operators end an outage with such calls and a certificate, so only an undecided token is refused.
+func (s *service) checkLocalValidity(caller *wire.Caller) *apierror.Error {
+	failure := checkValidity(caller, s.Replica.GetTimeBounds().Interval)
+	if failure != nil && failure.IsRetryable() && caller.GetCertificateSerial() != "" {
+		return nil
+	}
+	return failure
+}
+
+// checkValidityForWrite refuses a repair by an undecided credential. Of the other writes, revocations add
+// no access, and the rest need a decision interval unless they only return the outcome of an earlier attempt.
+func (s *service) checkValidityForWrite(caller *wire.Caller, write *pb.Write) *apierror.Error {
+	if !writekind.IsRepair(write) {
+		return nil
+	}
+	// An accepted time may be the only way to regain a clock. It admits only witnesses by which its caller's credential is valid.
+	if request := write.GetAcceptTime(); request != nil && model.TimeFromProto(request.GetTime()) < model.Time(caller.GetNotAfterUnixNanos()) {
+		return nil
+	}
+	return s.checkValidityUnlessReady(caller)
+}
