@@ -1203,10 +1203,17 @@ type AcceptTimeRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	OperationId string                 `protobuf:"bytes,1,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
 	// The present time, by a clock that is independent of the witnesses.
-	Time          *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=time,proto3" json:"time,omitempty"`
-	Reason        string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Time   *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=time,proto3" json:"time,omitempty"`
+	Reason string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	// The two fields below compare that clock with a stepped witness within one round trip, because a replica cannot know how long
+	// this request has traveled. They must overlap. Cluster format 5 requires them, and earlier formats refuse them.
+	//
+	// The witness_interval of a GetStatus call that directly precedes this one.
+	WitnessInterval *Interval `protobuf:"bytes,4,opt,name=witness_interval,json=witnessInterval,proto3" json:"witness_interval,omitempty"`
+	// The independent clock's time before and after that call, widened by that clock's error.
+	ReferenceInterval *Interval `protobuf:"bytes,5,opt,name=reference_interval,json=referenceInterval,proto3" json:"reference_interval,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *AcceptTimeRequest) Reset() {
@@ -1258,6 +1265,20 @@ func (x *AcceptTimeRequest) GetReason() string {
 		return x.Reason
 	}
 	return ""
+}
+
+func (x *AcceptTimeRequest) GetWitnessInterval() *Interval {
+	if x != nil {
+		return x.WitnessInterval
+	}
+	return nil
+}
+
+func (x *AcceptTimeRequest) GetReferenceInterval() *Interval {
+	if x != nil {
+		return x.ReferenceInterval
+	}
+	return nil
 }
 
 // WriteDeclaration has the properties of one kind of write. Servers and the SDK derive their handling from it.
@@ -2707,11 +2728,13 @@ const file_grantd_v1_write_proto_rawDesc = "" +
 	"\x13AcceptGrantsRequest\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x121\n" +
-	"\x14revocations_repeated\x18\x03 \x01(\bR\x13revocationsRepeated\"~\n" +
+	"\x14revocations_repeated\x18\x03 \x01(\bR\x13revocationsRepeated\"\x82\x02\n" +
 	"\x11AcceptTimeRequest\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12.\n" +
 	"\x04time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"\xa5\x02\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\x12>\n" +
+	"\x10witness_interval\x18\x04 \x01(\v2\x13.grantd.v1.IntervalR\x0fwitnessInterval\x12B\n" +
+	"\x12reference_interval\x18\x05 \x01(\v2\x13.grantd.v1.IntervalR\x11referenceInterval\"\xa5\x02\n" +
 	"\x10WriteDeclaration\x127\n" +
 	"\x05class\x18\x01 \x01(\x0e2!.grantd.v1.WriteDeclaration.ClassR\x05class\x127\n" +
 	"\x05audit\x18\x02 \x01(\x0e2!.grantd.v1.WriteDeclaration.AuditR\x05audit\x12\x1d\n" +
@@ -2912,34 +2935,35 @@ var file_grantd_v1_write_proto_goTypes = []any{
 	(*RemoveMemberRequest)(nil),          // 28: grantd.v1.RemoveMemberRequest
 	(*AddMemberRequest)(nil),             // 29: grantd.v1.AddMemberRequest
 	(*ServerKeyChange)(nil),              // 30: grantd.v1.ServerKeyChange
-	(*PutNodeRequest)(nil),               // 31: grantd.v1.PutNodeRequest
-	(*RemoveNodeRequest)(nil),            // 32: grantd.v1.RemoveNodeRequest
-	(*ReportNodeKeysRequest)(nil),        // 33: grantd.v1.ReportNodeKeysRequest
-	(*CreateEntitlementRequest)(nil),     // 34: grantd.v1.CreateEntitlementRequest
-	(*RevokeEntitlementRequest)(nil),     // 35: grantd.v1.RevokeEntitlementRequest
-	(*RequestAccessRequest)(nil),         // 36: grantd.v1.RequestAccessRequest
-	(*ReviewRequest)(nil),                // 37: grantd.v1.ReviewRequest
-	(*CreateGroupRequest)(nil),           // 38: grantd.v1.CreateGroupRequest
-	(*DeleteGroupRequest)(nil),           // 39: grantd.v1.DeleteGroupRequest
-	(*GroupAdminRequest)(nil),            // 40: grantd.v1.GroupAdminRequest
-	(*ActionSetRequest)(nil),             // 41: grantd.v1.ActionSetRequest
-	(*DeleteActionSetRequest)(nil),       // 42: grantd.v1.DeleteActionSetRequest
-	(*SetQuotaRequest)(nil),              // 43: grantd.v1.SetQuotaRequest
-	(*UpdateEntitlementRequest)(nil),     // 44: grantd.v1.UpdateEntitlementRequest
-	(*RecordNotificationRequest)(nil),    // 45: grantd.v1.RecordNotificationRequest
-	(*PutDirectoryEntryRequest)(nil),     // 46: grantd.v1.PutDirectoryEntryRequest
-	(*DeleteDirectoryEntryRequest)(nil),  // 47: grantd.v1.DeleteDirectoryEntryRequest
-	(*DeprovisionRequest)(nil),           // 48: grantd.v1.DeprovisionRequest
-	(*DirectoryMemberRequest)(nil),       // 49: grantd.v1.DirectoryMemberRequest
-	(*LinkSubjectRequest)(nil),           // 50: grantd.v1.LinkSubjectRequest
-	(*UnlinkSubjectRequest)(nil),         // 51: grantd.v1.UnlinkSubjectRequest
-	(*ConfirmPersonRequest)(nil),         // 52: grantd.v1.ConfirmPersonRequest
-	(*Grant)(nil),                        // 53: grantd.v1.Grant
-	(*Error)(nil),                        // 54: grantd.v1.Error
-	(*Entitlement)(nil),                  // 55: grantd.v1.Entitlement
-	(*AccessRequest)(nil),                // 56: grantd.v1.AccessRequest
-	(*Membership)(nil),                   // 57: grantd.v1.Membership
-	(*descriptorpb.FieldOptions)(nil),    // 58: google.protobuf.FieldOptions
+	(*Interval)(nil),                     // 31: grantd.v1.Interval
+	(*PutNodeRequest)(nil),               // 32: grantd.v1.PutNodeRequest
+	(*RemoveNodeRequest)(nil),            // 33: grantd.v1.RemoveNodeRequest
+	(*ReportNodeKeysRequest)(nil),        // 34: grantd.v1.ReportNodeKeysRequest
+	(*CreateEntitlementRequest)(nil),     // 35: grantd.v1.CreateEntitlementRequest
+	(*RevokeEntitlementRequest)(nil),     // 36: grantd.v1.RevokeEntitlementRequest
+	(*RequestAccessRequest)(nil),         // 37: grantd.v1.RequestAccessRequest
+	(*ReviewRequest)(nil),                // 38: grantd.v1.ReviewRequest
+	(*CreateGroupRequest)(nil),           // 39: grantd.v1.CreateGroupRequest
+	(*DeleteGroupRequest)(nil),           // 40: grantd.v1.DeleteGroupRequest
+	(*GroupAdminRequest)(nil),            // 41: grantd.v1.GroupAdminRequest
+	(*ActionSetRequest)(nil),             // 42: grantd.v1.ActionSetRequest
+	(*DeleteActionSetRequest)(nil),       // 43: grantd.v1.DeleteActionSetRequest
+	(*SetQuotaRequest)(nil),              // 44: grantd.v1.SetQuotaRequest
+	(*UpdateEntitlementRequest)(nil),     // 45: grantd.v1.UpdateEntitlementRequest
+	(*RecordNotificationRequest)(nil),    // 46: grantd.v1.RecordNotificationRequest
+	(*PutDirectoryEntryRequest)(nil),     // 47: grantd.v1.PutDirectoryEntryRequest
+	(*DeleteDirectoryEntryRequest)(nil),  // 48: grantd.v1.DeleteDirectoryEntryRequest
+	(*DeprovisionRequest)(nil),           // 49: grantd.v1.DeprovisionRequest
+	(*DirectoryMemberRequest)(nil),       // 50: grantd.v1.DirectoryMemberRequest
+	(*LinkSubjectRequest)(nil),           // 51: grantd.v1.LinkSubjectRequest
+	(*UnlinkSubjectRequest)(nil),         // 52: grantd.v1.UnlinkSubjectRequest
+	(*ConfirmPersonRequest)(nil),         // 53: grantd.v1.ConfirmPersonRequest
+	(*Grant)(nil),                        // 54: grantd.v1.Grant
+	(*Error)(nil),                        // 55: grantd.v1.Error
+	(*Entitlement)(nil),                  // 56: grantd.v1.Entitlement
+	(*AccessRequest)(nil),                // 57: grantd.v1.AccessRequest
+	(*Membership)(nil),                   // 58: grantd.v1.Membership
+	(*descriptorpb.FieldOptions)(nil),    // 59: google.protobuf.FieldOptions
 }
 var file_grantd_v1_write_proto_depIdxs = []int32{
 	25, // 0: grantd.v1.GrantRequest.ttl:type_name -> google.protobuf.Duration
@@ -2961,71 +2985,73 @@ var file_grantd_v1_write_proto_depIdxs = []int32{
 	10, // 16: grantd.v1.SetAuditRetentionRequest.retention:type_name -> grantd.v1.AuditRetention
 	30, // 17: grantd.v1.RetireAuthorityRequest.server_keys:type_name -> grantd.v1.ServerKeyChange
 	26, // 18: grantd.v1.AcceptTimeRequest.time:type_name -> google.protobuf.Timestamp
-	0,  // 19: grantd.v1.WriteDeclaration.class:type_name -> grantd.v1.WriteDeclaration.Class
-	1,  // 20: grantd.v1.WriteDeclaration.audit:type_name -> grantd.v1.WriteDeclaration.Audit
-	2,  // 21: grantd.v1.Write.grant:type_name -> grantd.v1.GrantRequest
-	3,  // 22: grantd.v1.Write.delegate:type_name -> grantd.v1.DelegateRequest
-	6,  // 23: grantd.v1.Write.revoke:type_name -> grantd.v1.RevokeRequest
-	7,  // 24: grantd.v1.Write.revoke_subject:type_name -> grantd.v1.RevokeSubjectRequest
-	8,  // 25: grantd.v1.Write.add_role:type_name -> grantd.v1.RoleRequest
-	8,  // 26: grantd.v1.Write.remove_role:type_name -> grantd.v1.RoleRequest
-	12, // 27: grantd.v1.Write.revoke_certificate:type_name -> grantd.v1.RevokeCertificateRequest
-	14, // 28: grantd.v1.Write.accept_grants:type_name -> grantd.v1.AcceptGrantsRequest
-	31, // 29: grantd.v1.Write.put_node:type_name -> grantd.v1.PutNodeRequest
-	32, // 30: grantd.v1.Write.remove_node:type_name -> grantd.v1.RemoveNodeRequest
-	33, // 31: grantd.v1.Write.report_node_keys:type_name -> grantd.v1.ReportNodeKeysRequest
-	9,  // 32: grantd.v1.Write.suspend_subject:type_name -> grantd.v1.SuspensionRequest
-	9,  // 33: grantd.v1.Write.reinstate_subject:type_name -> grantd.v1.SuspensionRequest
-	34, // 34: grantd.v1.Write.create_entitlement:type_name -> grantd.v1.CreateEntitlementRequest
-	35, // 35: grantd.v1.Write.revoke_entitlement:type_name -> grantd.v1.RevokeEntitlementRequest
-	36, // 36: grantd.v1.Write.request_access:type_name -> grantd.v1.RequestAccessRequest
-	37, // 37: grantd.v1.Write.approve_request:type_name -> grantd.v1.ReviewRequest
-	37, // 38: grantd.v1.Write.deny_request:type_name -> grantd.v1.ReviewRequest
-	37, // 39: grantd.v1.Write.cancel_request:type_name -> grantd.v1.ReviewRequest
-	11, // 40: grantd.v1.Write.set_audit_retention:type_name -> grantd.v1.SetAuditRetentionRequest
-	15, // 41: grantd.v1.Write.accept_time:type_name -> grantd.v1.AcceptTimeRequest
-	13, // 42: grantd.v1.Write.retire_authority:type_name -> grantd.v1.RetireAuthorityRequest
-	4,  // 43: grantd.v1.Write.renew:type_name -> grantd.v1.RenewRequest
-	38, // 44: grantd.v1.Write.create_group:type_name -> grantd.v1.CreateGroupRequest
-	39, // 45: grantd.v1.Write.delete_group:type_name -> grantd.v1.DeleteGroupRequest
-	40, // 46: grantd.v1.Write.add_group_admin:type_name -> grantd.v1.GroupAdminRequest
-	40, // 47: grantd.v1.Write.remove_group_admin:type_name -> grantd.v1.GroupAdminRequest
-	29, // 48: grantd.v1.Write.add_member:type_name -> grantd.v1.AddMemberRequest
-	28, // 49: grantd.v1.Write.remove_member:type_name -> grantd.v1.RemoveMemberRequest
-	41, // 50: grantd.v1.Write.put_action_set:type_name -> grantd.v1.ActionSetRequest
-	41, // 51: grantd.v1.Write.remove_actions:type_name -> grantd.v1.ActionSetRequest
-	42, // 52: grantd.v1.Write.delete_action_set:type_name -> grantd.v1.DeleteActionSetRequest
-	43, // 53: grantd.v1.Write.set_quota:type_name -> grantd.v1.SetQuotaRequest
-	44, // 54: grantd.v1.Write.update_entitlement:type_name -> grantd.v1.UpdateEntitlementRequest
-	45, // 55: grantd.v1.Write.record_notification:type_name -> grantd.v1.RecordNotificationRequest
-	46, // 56: grantd.v1.Write.put_directory_entry:type_name -> grantd.v1.PutDirectoryEntryRequest
-	47, // 57: grantd.v1.Write.delete_directory_entry:type_name -> grantd.v1.DeleteDirectoryEntryRequest
-	48, // 58: grantd.v1.Write.deprovision:type_name -> grantd.v1.DeprovisionRequest
-	49, // 59: grantd.v1.Write.add_directory_member:type_name -> grantd.v1.DirectoryMemberRequest
-	49, // 60: grantd.v1.Write.remove_directory_member:type_name -> grantd.v1.DirectoryMemberRequest
-	50, // 61: grantd.v1.Write.link_subject:type_name -> grantd.v1.LinkSubjectRequest
-	51, // 62: grantd.v1.Write.unlink_subject:type_name -> grantd.v1.UnlinkSubjectRequest
-	52, // 63: grantd.v1.Write.confirm_person:type_name -> grantd.v1.ConfirmPersonRequest
-	22, // 64: grantd.v1.Write.revoke_token:type_name -> grantd.v1.RevokeTokenRequest
-	23, // 65: grantd.v1.Write.record_authority_scopes:type_name -> grantd.v1.RecordAuthorityScopesRequest
-	5,  // 66: grantd.v1.Write.record_import:type_name -> grantd.v1.RecordImportRequest
-	53, // 67: grantd.v1.WriteResult.grant:type_name -> grantd.v1.Grant
-	26, // 68: grantd.v1.WriteResult.time_floor:type_name -> google.protobuf.Timestamp
-	54, // 69: grantd.v1.WriteResult.error:type_name -> grantd.v1.Error
-	55, // 70: grantd.v1.WriteResult.entitlement:type_name -> grantd.v1.Entitlement
-	56, // 71: grantd.v1.WriteResult.request:type_name -> grantd.v1.AccessRequest
-	19, // 72: grantd.v1.WriteResult.removal:type_name -> grantd.v1.Removal
-	57, // 73: grantd.v1.WriteResult.membership:type_name -> grantd.v1.Membership
-	17, // 74: grantd.v1.BatchWriteRequest.writes:type_name -> grantd.v1.Write
-	18, // 75: grantd.v1.BatchWriteResponse.results:type_name -> grantd.v1.WriteResult
-	24, // 76: grantd.v1.RecordAuthorityScopesRequest.scopes:type_name -> grantd.v1.AuthorityScope
-	58, // 77: grantd.v1.declaration:extendee -> google.protobuf.FieldOptions
-	16, // 78: grantd.v1.declaration:type_name -> grantd.v1.WriteDeclaration
-	79, // [79:79] is the sub-list for method output_type
-	79, // [79:79] is the sub-list for method input_type
-	78, // [78:79] is the sub-list for extension type_name
-	77, // [77:78] is the sub-list for extension extendee
-	0,  // [0:77] is the sub-list for field type_name
+	31, // 19: grantd.v1.AcceptTimeRequest.witness_interval:type_name -> grantd.v1.Interval
+	31, // 20: grantd.v1.AcceptTimeRequest.reference_interval:type_name -> grantd.v1.Interval
+	0,  // 21: grantd.v1.WriteDeclaration.class:type_name -> grantd.v1.WriteDeclaration.Class
+	1,  // 22: grantd.v1.WriteDeclaration.audit:type_name -> grantd.v1.WriteDeclaration.Audit
+	2,  // 23: grantd.v1.Write.grant:type_name -> grantd.v1.GrantRequest
+	3,  // 24: grantd.v1.Write.delegate:type_name -> grantd.v1.DelegateRequest
+	6,  // 25: grantd.v1.Write.revoke:type_name -> grantd.v1.RevokeRequest
+	7,  // 26: grantd.v1.Write.revoke_subject:type_name -> grantd.v1.RevokeSubjectRequest
+	8,  // 27: grantd.v1.Write.add_role:type_name -> grantd.v1.RoleRequest
+	8,  // 28: grantd.v1.Write.remove_role:type_name -> grantd.v1.RoleRequest
+	12, // 29: grantd.v1.Write.revoke_certificate:type_name -> grantd.v1.RevokeCertificateRequest
+	14, // 30: grantd.v1.Write.accept_grants:type_name -> grantd.v1.AcceptGrantsRequest
+	32, // 31: grantd.v1.Write.put_node:type_name -> grantd.v1.PutNodeRequest
+	33, // 32: grantd.v1.Write.remove_node:type_name -> grantd.v1.RemoveNodeRequest
+	34, // 33: grantd.v1.Write.report_node_keys:type_name -> grantd.v1.ReportNodeKeysRequest
+	9,  // 34: grantd.v1.Write.suspend_subject:type_name -> grantd.v1.SuspensionRequest
+	9,  // 35: grantd.v1.Write.reinstate_subject:type_name -> grantd.v1.SuspensionRequest
+	35, // 36: grantd.v1.Write.create_entitlement:type_name -> grantd.v1.CreateEntitlementRequest
+	36, // 37: grantd.v1.Write.revoke_entitlement:type_name -> grantd.v1.RevokeEntitlementRequest
+	37, // 38: grantd.v1.Write.request_access:type_name -> grantd.v1.RequestAccessRequest
+	38, // 39: grantd.v1.Write.approve_request:type_name -> grantd.v1.ReviewRequest
+	38, // 40: grantd.v1.Write.deny_request:type_name -> grantd.v1.ReviewRequest
+	38, // 41: grantd.v1.Write.cancel_request:type_name -> grantd.v1.ReviewRequest
+	11, // 42: grantd.v1.Write.set_audit_retention:type_name -> grantd.v1.SetAuditRetentionRequest
+	15, // 43: grantd.v1.Write.accept_time:type_name -> grantd.v1.AcceptTimeRequest
+	13, // 44: grantd.v1.Write.retire_authority:type_name -> grantd.v1.RetireAuthorityRequest
+	4,  // 45: grantd.v1.Write.renew:type_name -> grantd.v1.RenewRequest
+	39, // 46: grantd.v1.Write.create_group:type_name -> grantd.v1.CreateGroupRequest
+	40, // 47: grantd.v1.Write.delete_group:type_name -> grantd.v1.DeleteGroupRequest
+	41, // 48: grantd.v1.Write.add_group_admin:type_name -> grantd.v1.GroupAdminRequest
+	41, // 49: grantd.v1.Write.remove_group_admin:type_name -> grantd.v1.GroupAdminRequest
+	29, // 50: grantd.v1.Write.add_member:type_name -> grantd.v1.AddMemberRequest
+	28, // 51: grantd.v1.Write.remove_member:type_name -> grantd.v1.RemoveMemberRequest
+	42, // 52: grantd.v1.Write.put_action_set:type_name -> grantd.v1.ActionSetRequest
+	42, // 53: grantd.v1.Write.remove_actions:type_name -> grantd.v1.ActionSetRequest
+	43, // 54: grantd.v1.Write.delete_action_set:type_name -> grantd.v1.DeleteActionSetRequest
+	44, // 55: grantd.v1.Write.set_quota:type_name -> grantd.v1.SetQuotaRequest
+	45, // 56: grantd.v1.Write.update_entitlement:type_name -> grantd.v1.UpdateEntitlementRequest
+	46, // 57: grantd.v1.Write.record_notification:type_name -> grantd.v1.RecordNotificationRequest
+	47, // 58: grantd.v1.Write.put_directory_entry:type_name -> grantd.v1.PutDirectoryEntryRequest
+	48, // 59: grantd.v1.Write.delete_directory_entry:type_name -> grantd.v1.DeleteDirectoryEntryRequest
+	49, // 60: grantd.v1.Write.deprovision:type_name -> grantd.v1.DeprovisionRequest
+	50, // 61: grantd.v1.Write.add_directory_member:type_name -> grantd.v1.DirectoryMemberRequest
+	50, // 62: grantd.v1.Write.remove_directory_member:type_name -> grantd.v1.DirectoryMemberRequest
+	51, // 63: grantd.v1.Write.link_subject:type_name -> grantd.v1.LinkSubjectRequest
+	52, // 64: grantd.v1.Write.unlink_subject:type_name -> grantd.v1.UnlinkSubjectRequest
+	53, // 65: grantd.v1.Write.confirm_person:type_name -> grantd.v1.ConfirmPersonRequest
+	22, // 66: grantd.v1.Write.revoke_token:type_name -> grantd.v1.RevokeTokenRequest
+	23, // 67: grantd.v1.Write.record_authority_scopes:type_name -> grantd.v1.RecordAuthorityScopesRequest
+	5,  // 68: grantd.v1.Write.record_import:type_name -> grantd.v1.RecordImportRequest
+	54, // 69: grantd.v1.WriteResult.grant:type_name -> grantd.v1.Grant
+	26, // 70: grantd.v1.WriteResult.time_floor:type_name -> google.protobuf.Timestamp
+	55, // 71: grantd.v1.WriteResult.error:type_name -> grantd.v1.Error
+	56, // 72: grantd.v1.WriteResult.entitlement:type_name -> grantd.v1.Entitlement
+	57, // 73: grantd.v1.WriteResult.request:type_name -> grantd.v1.AccessRequest
+	19, // 74: grantd.v1.WriteResult.removal:type_name -> grantd.v1.Removal
+	58, // 75: grantd.v1.WriteResult.membership:type_name -> grantd.v1.Membership
+	17, // 76: grantd.v1.BatchWriteRequest.writes:type_name -> grantd.v1.Write
+	18, // 77: grantd.v1.BatchWriteResponse.results:type_name -> grantd.v1.WriteResult
+	24, // 78: grantd.v1.RecordAuthorityScopesRequest.scopes:type_name -> grantd.v1.AuthorityScope
+	59, // 79: grantd.v1.declaration:extendee -> google.protobuf.FieldOptions
+	16, // 80: grantd.v1.declaration:type_name -> grantd.v1.WriteDeclaration
+	81, // [81:81] is the sub-list for method output_type
+	81, // [81:81] is the sub-list for method input_type
+	80, // [80:81] is the sub-list for extension type_name
+	79, // [79:80] is the sub-list for extension extendee
+	0,  // [0:79] is the sub-list for field type_name
 }
 
 func init() { file_grantd_v1_write_proto_init() }

@@ -59,6 +59,11 @@ func (i Interval) ToProto() *pb.Interval {
 	return &pb.Interval{Earliest: i.Earliest.ToProto(), Latest: i.Latest.ToProto()}
 }
 
+// IntervalFromProto is the inverse of Interval.ToProto. A missing bound is 0.
+func IntervalFromProto(interval *pb.Interval) Interval {
+	return Interval{Earliest: TimeFromProto(interval.GetEarliest()), Latest: TimeFromProto(interval.GetLatest())}
+}
+
 // GetWidth returns Latest - Earliest.
 func (i Interval) GetWidth() time.Duration { return i.Latest.Sub(i.Earliest) }
 

@@ -10,3 +10,9 @@ Found by an independent model tester of the core.
 - **Remains.** An error within the tolerance and one round trip cannot be told from that of the admin's clock. A program that calls `AcceptTime` itself has only the replicas' window (`TestKnownIssueDirectlyAcceptedTimeAdmitsASmallError`), and voters of an earlier release keep their own.
   A request that has traveled for 300 ms looks like witnesses that are 300 ms ahead, so a narrower window would refuse correct calls. Only a round trip tells them apart, and requiring one would break the API. That was not tried.
 - **Test.** `TestCorrectAcceptedTimeEndsNoCoverOfAWrongStep`, `TestAcceptedTimeNeedsThreeWitnessesThatAgreeWithTheOperator` and `TestAcceptTimeEndsOnlyAStepThatTheOperatorsClockShows`.
+
+## Direct calls
+
+From cluster format 5, the request must carry the comparison that the command makes: a witness's interval from a status call, and the caller's clock before and after that call. Apply refuses them if they are disjoint,
+and the audit log records both. A nonce from the server bounds the same round trip, but needs state on the replica and a request to that same replica. Programs that call `AcceptTime` must add the two fields.
+`TestDirectlyAcceptedTimeAdmitsNoSmallError` replaces the expected failure.

@@ -129,7 +129,7 @@ func TestOnlyAnAcceptedTimeEndsALongFreezeOfAllMachines(t *testing.T) {
 	s.requireGrant(s.machines[0], 30*time.Second)
 	s.freezeMachines(s.machines, time.Minute)
 	acceptTime := func(offset time.Duration) {
-		request := &pb.AcceptTimeRequest{OperationId: s.newOperationID(), Time: s.getTrueTime().Add(offset).ToProto()}
+		request := s.newAcceptTimeRequest(s.getTrueTime().Add(offset))
 		s.requireWrite(s.machines[0], &pb.Write{Operation: &pb.Write_AcceptTime{AcceptTime: request}})
 	}
 	acceptTime(time.Hour)

@@ -74,16 +74,6 @@ func TestKnownIssueTwoStepsStopRevokesWhileAVoterIsMissing(t *testing.T) {
 	})
 }
 
-// The request skips the comparison that the command makes.
-func TestKnownIssueDirectlyAcceptedTimeAdmitsASmallError(t *testing.T) {
-	s := newScenario(t, Options{Seed: 1})
-	s.setAllWitnessFaults(witness.Fault{Offset: 300 * time.Millisecond})
-	s.runFor(evidenceLifetime)
-	s.acceptTrueTime(s.machines[0])
-	s.runFor(time.Second)
-	testutil.ExpectFailure(t, "ahead of true time", s.takeFailures)
-}
-
 // The three voters see the same as after a step of all witnesses, so they cover the baseline of the frozen one.
 func TestKnownIssueFreezeOfTheLastVoterWithABaselineWidensIntervals(t *testing.T) {
 	s := newScenario(t, Options{Seed: 1, MayFreeze: true, MarkBeyondRestore: true})

@@ -18,8 +18,36 @@ func (s scenario) allowCoveredStep(step time.Duration) {
 	s.history = history.New(history.Options{MaxUncertainty: maxUncertainty + step.Abs()})
 }
 
+// newAcceptTimeRequest claims that a witness agrees with presentTime, so that only the replicas compare the two.
+func (s scenario) newAcceptTimeRequest(presentTime model.Time) *pb.AcceptTimeRequest {
+	interval := model.Interval{Earliest: presentTime, Latest: presentTime}.ToProto()
+	return &pb.AcceptTimeRequest{
+		OperationId:       s.newOperationID(),
+		Time:              presentTime.ToProto(),
+		WitnessInterval:   interval,
+		ReferenceInterval: interval,
+	}
+}
+
+func TestDirectlyAcceptedTimeAdmitsNoSmallError(t *testing.T) {
+	const step = 300 * time.Millisecond
+	s := newScenario(t, Options{Seed: 1})
+	s.setAllWitnessFaults(witness.Fault{Offset: step})
+	s.runFor(evidenceLifetime)
+	for _, hasComparison := range []bool{false, true} {
+		request := s.newAcceptTimeRequest(s.getTrueTime())
+		if request.WitnessInterval = s.machines[0].getStatus().GetWitnessInterval(); !hasComparison {
+			request.WitnessInterval, request.ReferenceInterval = nil, nil
+		}
+		if _, failure := s.writeAndWait(s.machines[0], &pb.Write{Operation: &pb.Write_AcceptTime{AcceptTime: request}}); failure == nil {
+			t.Errorf("AcceptTime succeeded with witnesses that are %v ahead, and witness_interval %v", step, request.WitnessInterval)
+		}
+		s.runFor(time.Second)
+	}
+}
+
 func (s scenario) acceptTrueTime(m *machine) {
-	request := &pb.AcceptTimeRequest{OperationId: s.newOperationID(), Time: s.getTrueTime().ToProto()}
+	request := s.newAcceptTimeRequest(s.getTrueTime())
 	s.requireWrite(m, &pb.Write{Operation: &pb.Write_AcceptTime{AcceptTime: request}})
 }
 
@@ -73,7 +101,7 @@ func TestAcceptedTimeThatIsAppliedLateAdmitsNothing(t *testing.T) {
 	leader := s.getLeader()
 	s.setAllWitnessFaults(witness.Fault{Offset: -step})
 	s.runFor(evidenceLifetime)
-	request := &pb.AcceptTimeRequest{OperationId: s.newOperationID(), Time: s.getTrueTime().ToProto()}
+	request := s.newAcceptTimeRequest(s.getTrueTime())
 	s.clients.sendWrite(leader, adminSubject, &pb.Write{Operation: &pb.Write_AcceptTime{AcceptTime: request}}, ignoreWrite)
 	s.runFor(10 * time.Millisecond)
 	for _, m := range s.machines {

@@ -13,6 +13,7 @@ import (
 	"polaris.example/grantd/internal/config"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/evidence"
+	"polaris.example/grantd/internal/state/migration"
 )
 
 const (
@@ -37,10 +38,14 @@ func (c *Cluster) AcceptTime(ctx context.Context, presentTime model.Interval, re
 			return nil, err
 		}
 		// A handshake would delay the time by several round trips. The write reports any failure.
-		_, _ = c.Client.GetStatus(ctx)
+		status, _ := c.Client.GetStatus(ctx)
+		request := witnessClock.comparison
+		if status.GetClusterFormat() == uint32(migration.Format4) {
+			request = &pb.AcceptTimeRequest{}
+		}
 		writeContext, cancel := context.WithTimeout(ctx, acceptTimeWriteTimeout)
-		acceptedTime := getCenter(witnessClock.getInterval(time.Now()))
-		result, err = c.Client.AcceptTime(writeContext, &pb.AcceptTimeRequest{Time: acceptedTime.ToProto(), Reason: reason})
+		request.Time, request.Reason = getCenter(witnessClock.getInterval(time.Now())).ToProto(), reason
+		result, err = c.Client.AcceptTime(writeContext, request)
 		cancel()
 		if err == nil {
 			if err = c.waitForAcceptedTime(ctx, witnessClock); err == nil {
@@ -58,7 +63,7 @@ func (c *Cluster) waitForAcceptedTime(ctx context.Context, witnessClock referenc
 	acceptedTime := getCenter(witnessClock.getInterval(startedAt))
 	hasAcceptedTime := func(report StatusReport) bool {
 		expected := evidence.GetAcceptedInterval(acceptedTime).Advance(-acceptedTimeTimeout, max(acceptedTimeTimeout, time.Since(startedAt)))
-		interval, maxWidth := decodeInterval(report.Status.GetInterval()), report.Status.GetMaxClockUncertainty()
+		interval, maxWidth := model.IntervalFromProto(report.Status.GetInterval()), report.Status.GetMaxClockUncertainty()
 		// A wider interval still covers the step.
 		return interval.Overlaps(expected) && (maxWidth == nil || interval.GetWidth() <= maxWidth.AsDuration())
 	}

@@ -10,7 +10,6 @@ import (
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/client"
 	"polaris.example/grantd/internal/model"
-	"polaris.example/grantd/internal/state/tables"
 )
 
 // A replica cannot know how long an accepted time has traveled. The command can: it reads each witness within a round trip.
@@ -22,6 +21,8 @@ const witnessSampleCount = 4
 type referenceClock struct {
 	interval model.Interval
 	readAt   time.Time
+	// comparison has the witness_interval and reference_interval from which selectWitnessClock derived this clock.
+	comparison *pb.AcceptTimeRequest
 }
 
 func (r referenceClock) getInterval(at time.Time) model.Interval {
@@ -30,10 +31,6 @@ func (r referenceClock) getInterval(at time.Time) model.Interval {
 
 func getCenter(interval model.Interval) model.Time {
 	return interval.Earliest.Add(interval.GetWidth() / 2)
-}
-
-func decodeInterval(interval *pb.Interval) model.Interval {
-	return model.Interval{Earliest: model.TimeFromProto(interval.GetEarliest()), Latest: model.TimeFromProto(interval.GetLatest())}
 }
 
 // witnessSample is a status from the roundTrip after sentAt, or the error of its request.
@@ -90,6 +87,7 @@ func findOwnEntry(status *pb.GetStatusResponse) *pb.NodeStatus {
 func selectWitnessClock(samples []witnessSample, reference referenceClock) (referenceClock, error) {
 	var offsets []time.Duration
 	var findings []string
+	comparison := &pb.AcceptTimeRequest{}
 	unconfirmedCount, isCounted := 0, map[string]bool{}
 	for _, sample := range samples {
 		own, signed := findOwnEntry(sample.Status), sample.Status.GetWitnessInterval()
@@ -98,15 +96,13 @@ func selectWitnessClock(samples []witnessSample, reference referenceClock) (refe
 		case sample.Status == nil:
 			findings = append(findings, sample.GetName()+" gives no status")
 		case !own.GetNode().GetVoter() || isCounted[sample.GetName()]:
-		case own.GetSupportedFormat() < uint32(tables.Format4):
-			// An earlier release reports no witness_interval.
-			offsets = append(offsets, 0)
 		case signed == nil:
 			findings = append(findings, sample.GetName()+" has a silent witness")
 		default:
-			offset := getCenter(decodeInterval(signed)).Sub(getCenter(expected))
+			offset := getCenter(model.IntervalFromProto(signed)).Sub(getCenter(expected))
 			findings = append(findings, fmt.Sprintf("%s %+.3f s", sample.GetName(), (offset-sample.roundTrip/2).Seconds()))
-			if decodeInterval(signed).Overlaps(expected.Advance(0, sample.roundTrip)) {
+			if model.IntervalFromProto(signed).Overlaps(expected.Advance(0, sample.roundTrip)) {
+				comparison.WitnessInterval, comparison.ReferenceInterval = signed, expected.Advance(0, sample.roundTrip).ToProto()
 				if offsets = append(offsets, offset); hasUnconfirmedStep(sample.StatusReport) {
 					unconfirmedCount++
 				}
@@ -126,5 +122,5 @@ func selectWitnessClock(samples []witnessSample, reference referenceClock) (refe
 	}
 	slices.Sort(offsets)
 	median := offsets[len(offsets)/2]
-	return referenceClock{interval: reference.interval.Advance(median, median), readAt: reference.readAt}, nil
+	return referenceClock{interval: reference.interval.Advance(median, median), readAt: reference.readAt, comparison: comparison}, nil
 }

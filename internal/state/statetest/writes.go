@@ -10,6 +10,7 @@ import (
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/state"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/tables"
 )
 
@@ -87,7 +88,12 @@ func (f *Fixture) NewRetireAuthority(authority string) *pb.Write {
 }
 
 func (f *Fixture) NewAcceptTime(presentTime model.Time) *pb.Write {
-	return &pb.Write{Operation: &pb.Write_AcceptTime{AcceptTime: &pb.AcceptTimeRequest{OperationId: f.NewID(), Time: presentTime.ToProto()}}}
+	request := &pb.AcceptTimeRequest{OperationId: f.NewID(), Time: presentTime.ToProto()}
+	if f.Machine.GetSummary().HasRule(migration.AcceptTimeNeedsComparison) {
+		interval := model.Interval{Earliest: presentTime, Latest: presentTime}
+		request.WitnessInterval, request.ReferenceInterval = interval.ToProto(), interval.ToProto()
+	}
+	return &pb.Write{Operation: &pb.Write_AcceptTime{AcceptTime: request}}
 }
 
 func (f *Fixture) NewSuspension(subject string) *pb.Write {
