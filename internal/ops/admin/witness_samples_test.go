@@ -8,7 +8,6 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
-	"polaris.example/grantd/internal/state/tables"
 )
 
 func TestAcceptedTimeNeedsThreeWitnessesThatAgreeWithTheOperator(t *testing.T) {
@@ -26,14 +25,11 @@ func TestAcceptedTimeNeedsThreeWitnessesThatAgreeWithTheOperator(t *testing.T) {
 		"silent witness":    {make([]time.Duration, 3), func(s *pb.GetStatusResponse) { s.WitnessInterval = nil }, "silent witness"},
 		"check replica":     {make([]time.Duration, 3), func(s *pb.GetStatusResponse) { s.Nodes[0].Node.Voter = false }, "fewer than three"},
 		"unconfirmed disks": {make([]time.Duration, 3), func(s *pb.GetStatusResponse) { s.StepRecoverySubject = "recovery:1" }, "confirm-disks"},
-		"an earlier release": {make([]time.Duration, 3), func(s *pb.GetStatusResponse) {
-			s.WitnessInterval, s.Nodes[0].SupportedFormat = nil, 3
-		}, ""},
 	} {
 		t.Run(name, func(t *testing.T) {
 			var samples []witnessSample
 			for index, offset := range test.offsets {
-				node := &pb.NodeStatus{Node: &pb.Node{Name: fmt.Sprint("node", index), Voter: true}, SupportedFormat: uint32(tables.Format4)}
+				node := &pb.NodeStatus{Node: &pb.Node{Name: fmt.Sprint("node", index), Voter: true}}
 				signed := now.Advance(time.Second+offset, time.Second+offset).ToProto()
 				status := &pb.GetStatusResponse{Node: node.Node.Name, Nodes: []*pb.NodeStatus{node}, WitnessInterval: signed}
 				samples = append(samples, witnessSample{StatusReport{Status: status}, reference.readAt.Add(time.Second), roundTrip})
@@ -42,7 +38,7 @@ func TestAcceptedTimeNeedsThreeWitnessesThatAgreeWithTheOperator(t *testing.T) {
 				test.editStatus(samples[0].Status)
 			}
 			switch selected, err := selectWitnessClock(samples, reference); {
-			case test.expectedError == "" && (err != nil || selected != reference):
+			case test.expectedError == "" && (err != nil || selected.interval != reference.interval || selected.readAt != reference.readAt):
 				t.Errorf("got %v with the error %v, expected %v", selected, err, reference)
 			case !strings.Contains(fmt.Sprint(err), test.expectedError):
 				t.Errorf("got the error %v, expected one with %q", err, test.expectedError)

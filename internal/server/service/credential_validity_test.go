@@ -64,7 +64,11 @@ func TestUndecidedCredentialCanOnlyRemoveAccessInAClockOutage(t *testing.T) {
 		}
 		requireReason := func(call string, failure *apierror.Error, expected string) {
 			t.Helper()
-			testutil.RequireEqual(t, call+" with a lifetime of "+test.lifetime.String(), failure.ToProto().GetReason(), expected)
+			reason := admitted
+			if failure != nil {
+				reason = failure.Reason
+			}
+			testutil.RequireEqual(t, call+" with a lifetime of "+test.lifetime.String(), reason, expected)
 		}
 		readError := s.readState(t.Context(), caller, func(*queries.Reader, model.Interval) error { return nil })
 		requireReason("read", apierror.From(readError), test.everyOtherCall)
