@@ -23,6 +23,10 @@ type fakeTarget struct {
 	// dropsResponses loses the first response of every third single write, after the write took effect.
 	dropsResponses bool
 	refusesChecks  bool
+	// overloadsWrites loses the first attempt of every single write before it takes effect, and refuses the second.
+	// A batch that repeats such a write is refused for its order.
+	overloadsWrites bool
+	attemptCounts   map[string]int
 
 	mutex     sync.Mutex
 	index     uint64
@@ -32,7 +36,10 @@ type fakeTarget struct {
 }
 
 func newFakeTarget() *fakeTarget {
-	return &fakeTarget{bySubject: map[string][]*pb.Grant{}, byID: map[string]*pb.Grant{}, outcomes: map[string]*pb.WriteResult{}}
+	return &fakeTarget{
+		bySubject: map[string][]*pb.Grant{}, byID: map[string]*pb.Grant{}, outcomes: map[string]*pb.WriteResult{},
+		attemptCounts: map[string]int{},
+	}
 }
 
 func (f *fakeTarget) GetSites() []Site                                  { return []Site{{"a", 2, 0}, {"b", 1, 0}} }
@@ -95,6 +102,9 @@ func (f *fakeTarget) Write(_ context.Context, writes []*pb.Write) (results []*pb
 	for _, write := range writes {
 		id := write.GetGrant().GetOperationId() + write.GetDelegate().GetOperationId() + write.GetRevoke().GetOperationId() +
 			write.GetRevokeSubject().GetOperationId()
+		if failure := f.findOverloadFailure(id, len(writes)); failure != nil {
+			return nil, failure
+		}
 		if f.outcomes[id] == nil {
 			f.outcomes[id] = f.applyWrite(write)
 			if f.dropsResponses && len(writes) == 1 && f.index%3 == 0 {
@@ -104,6 +114,22 @@ func (f *fakeTarget) Write(_ context.Context, writes []*pb.Write) (results []*pb
 		results = append(results, f.outcomes[id])
 	}
 	return results, nil
+}
+
+func (f *fakeTarget) findOverloadFailure(operationID string, batchSize int) error {
+	switch {
+	case batchSize > 1 && f.attemptCounts[operationID] > 0:
+		return apierror.New(apierror.FailedPrecondition, "a later write of the batch has already run")
+	case batchSize > 1 || !f.overloadsWrites:
+		return nil
+	}
+	switch f.attemptCounts[operationID]++; f.attemptCounts[operationID] {
+	case 1:
+		return apierror.New(apierror.OutcomeUnknown, "timed out")
+	case 2:
+		return apierror.New(apierror.Overloaded, "the queue is full")
+	}
+	return nil
 }
 
 func (f *fakeTarget) applyWrite(write *pb.Write) *pb.WriteResult {

@@ -65,6 +65,16 @@ func TestCorrectTargetPassesWithLostResponses(t *testing.T) {
 	}
 }
 
+func TestWritesAreResolvedAfterAnOverload(t *testing.T) {
+	target := newFakeTarget()
+	target.overloadsWrites = true
+	result := requireRun(t, target, newTestOptions(t, Polaris))
+	if result.ViolationCount != 0 || result.UnknownWriteCount != 0 || result.FailedWriteCount < 100 {
+		t.Errorf("%d violations, %d unresolved and %d failed writes, expected only 100 or more failed writes",
+			result.ViolationCount, result.UnknownWriteCount, result.FailedWriteCount)
+	}
+}
+
 func TestIgnoredRevokesAreViolations(t *testing.T) {
 	target := newFakeTarget()
 	target.ignoresRevokes = true

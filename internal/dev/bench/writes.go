@@ -260,15 +260,20 @@ func (d *Driver) addUnresolved(writes []*plannedWrite) {
 }
 
 // executeUntilResolved retries writes with unknown outcomes under their operation IDs, up to maxAttemptCount times.
+// It also retries a single write that was refused because of an overload.
 func (d *Driver) executeUntilResolved(ctx context.Context, site *siteClients, writes []*plannedWrite) error {
 	for attempt := 1; ; attempt++ {
 		unresolved, cause := d.executeWrites(ctx, site, writes)
 		if cause == nil {
 			return nil
 		}
-		if !history.IsOutcomeUnknown(cause) || attempt == maxAttemptCount || wait.Sleep(ctx, retryDelay) != nil {
+		if history.IsOutcomeUnknown(cause) {
+			writes = unresolved
+		} else if cause.Reason != apierror.Overloaded || len(writes) > 1 {
 			return cause
 		}
-		writes = unresolved
+		if attempt == maxAttemptCount || wait.Sleep(ctx, retryDelay) != nil {
+			return cause
+		}
 	}
 }
