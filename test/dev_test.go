@@ -3,6 +3,7 @@
 package test
 
 import (
+	"crypto/tls"
 	"encoding/json"
 	"fmt"
 	"maps"
@@ -11,11 +12,13 @@ import (
 	"os/exec"
 	"path/filepath"
 	"reflect"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -23,6 +26,9 @@ import (
 	"polaris.example/grantd/internal/config"
 	"polaris.example/grantd/internal/dev/devcluster"
 	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/ops/deployment"
+	"polaris.example/grantd/internal/replica/hostclock"
+	"polaris.example/grantd/internal/replica/witness"
 	"polaris.example/grantd/test/harness"
 )
 
@@ -232,14 +238,17 @@ func TestDevFaultVerbs(t *testing.T) {
 
 	t.Run("bad input", func(t *testing.T) {
 		for commandLine, expected := range map[string]string{
-			"fault kill d1":                 `unknown node "d1"`,
-			"fault explode a1":              `"explode"`,
-			"fault restore-disk a2":         "no backup",
-			"fault partition a1,a2 a2,b1":   `"a2" is in both groups`,
-			"fault witness a1 --mode loud":  `"loud"`,
-			"fault host-clock a1 --rate=-1": "rate -1",
-			"up --detach --rtt 30ms":        "three durations",
-			"up --detach --host-clock=wall": `"wall"`,
+			"fault kill d1":                   `unknown node "d1"`,
+			"fault explode a1":                `"explode"`,
+			"fault restore-disk a2":           "no backup",
+			"fault partition a1,a2 a2,b1":     `"a2" is in both groups`,
+			"fault witness a1 --mode loud":    `"loud"`,
+			"fault host-clock a1 --rate=-1":   "rate -1",
+			"up --detach --voters 6":          "only --voters 5",
+			"up --detach --confirmer-count 1": "--confirmer-count 0",
+			"up --detach --zone-rtt=-1ms":     "-1ms",
+			"up --detach --rtt 30ms":          "three durations",
+			"up --detach --host-clock=wall":   `"wall"`,
 		} {
 			expectCommandFailure(t, expected, directory.getArguments(commandLine)...)
 		}
@@ -250,6 +259,67 @@ func TestDevFaultVerbs(t *testing.T) {
 		harness.RequireNoError(t, os.RemoveAll(filepath.Join(string(directory), "run")))
 		directory.waitUntilProcessCount(t, 0)
 	})
+}
+
+func TestDevFreezeStopsProcessesAndTimebases(t *testing.T) {
+	directory := newDevDirectory(t)
+	directory.requireCommand(t, "up --detach --host-clock may-freeze --zone-rtt 40ms "+shortRoundTripsFlag)
+	cluster, check := directory.openCluster(t), harness.NewCheckRequest(t)
+	admin := harness.NewCaller(t, harness.JSON, cluster, "b1", cluster.Admin)
+	created := admin.RequireGrant(check)
+
+	counter := attachWitnessCounter(t, cluster, "a2")
+	directory.requireCommand(t, "fault freeze a2")
+	atFreeze := counter.ReadClocks()
+	directory.requireCommand(t, "fault freeze c1")
+	expectCommandFailure(t, "thaw it first", directory.getArguments("fault resume a2")...)
+	if _, err := cluster.GetStatus(t.Context(), "a2"); err == nil {
+		t.Error("a2 reported its status while it was frozen")
+	}
+	admin.RequireWrite(&pb.RevokeRequest{GrantId: created.GetGrantId()})
+	atThaw := counter.ReadClocks()
+	directory.requireCommand(t, "fault thaw a2")
+	directory.requireCommand(t, "fault reboot c1")
+	requireCheckEverywhere(harness.NewCallers(t, harness.JSON, cluster), 0, check, pb.Reason_REVOKED)
+
+	later := counter.ReadClocks()
+	if advance := later.Counter - atFreeze.Counter; advance <= 0 || advance > later.Host-atThaw.Host {
+		t.Errorf("the counter advanced by %s since the freeze, expected up to the %s since the thaw", advance, later.Host-atThaw.Host)
+	}
+	replicaLog, err := os.ReadFile(filepath.Join(cluster.Directory, "logs", "a2.replica.log"))
+	harness.RequireNoError(t, err)
+	if !regexp.MustCompile(`(?s)host clock fault[^\n]*rate\W+0.*host clock fault[^\n]*rate\W+1`).Match(replicaLog) {
+		t.Errorf("the host clock of a2 did not get the rates 0 and 1:\n%s", replicaLog)
+	}
+	requireZoneRoundTrip(t, cluster, 40*time.Millisecond)
+}
+
+func loadDevNodeConfig(t *testing.T, directory, node string) *config.Config {
+	t.Helper()
+	nodeConfig, err := config.Load(deployment.Deployment(directory).GetConfigPath(node))
+	harness.RequireNoError(t, err)
+	return nodeConfig
+}
+
+func attachWitnessCounter(t *testing.T, cluster *devcluster.Cluster, node string) *witness.CounterReader {
+	t.Helper()
+	// The path through the descriptor is short enough for a socket.
+	directory, err := os.Open(cluster.Directory)
+	harness.RequireNoError(t, err)
+	defer directory.Close()
+	counter := witness.NewCounterReader(loadDevNodeConfig(t, fmt.Sprint("/proc/self/fd/", directory.Fd()), node).WitnessSocket, hostclock.New())
+	_, err = counter.Attach(t.Context())
+	harness.RequireNoError(t, err)
+	return counter
+}
+
+// requireZoneRoundTrip times the start of a TLS handshake on the link from a1 to a2.
+func requireZoneRoundTrip(t *testing.T, cluster *devcluster.Cluster, expected time.Duration) {
+	t.Helper()
+	address, start := loadDevNodeConfig(t, cluster.Directory, "a1").PeerAddressOverrides["a2"], time.Now()
+	if _, err := new(tls.Dialer).DialContext(t.Context(), "tcp", address); time.Since(start) < expected {
+		t.Errorf("a2 responded after %s with %v, expected a delay of %s", time.Since(start), err, expected)
+	}
 }
 
 func expectCommandFailure(t *testing.T, expectedMessage string, arguments ...string) {

@@ -95,7 +95,7 @@ If it is running, its missing processes are started.`,
 	flags.BoolVar(&values.options.IndependentCallers, "independent-callers", false,
 		independentCallersUsage+"; no effect without a VMClock device")
 	flags.BoolVar(&values.options.DisableLeases, "disable-leases", false, "make every check take a quorum round")
-	flags.IntVar(&values.options.CheckReplicas, "check-replicas", 0, "the `count` of non-voting nodes r1, r2, ...")
+	addTopologyFlags(command, &values.options, "")
 	flags.IntVar(&values.options.CoresPerReplica, "cores-per-replica", 0, "pin each node to this `count` of CPUs of its own")
 	flags.IntVar(&values.options.FirstCore, "first-core", 0, "the first `CPU` that --cores-per-replica uses")
 	return command
@@ -117,6 +117,7 @@ func (f *devUpFlags) getOptions(command *cobra.Command) (devcluster.Options, err
 	if saved, err := devcluster.LoadOptions(options.Directory); err == nil {
 		options.OmitOutageDeclaration = saved.OmitOutageDeclaration
 		keepUnlessGiven(command, "rtt", &options.RoundTrips, saved.RoundTrips)
+		keepUnlessGiven(command, "zone-rtt", &options.ZoneRoundTrip, saved.ZoneRoundTrip)
 		keepUnlessGiven(command, "host-clock", &options.MayFreeze, saved.MayFreeze)
 		keepUnlessGiven(command, "independent-callers", &options.IndependentCallers, saved.IndependentCallers)
 		keepUnlessGiven(command, "disable-leases", &options.DisableLeases, saved.DisableLeases)
@@ -129,6 +130,15 @@ func (f *devUpFlags) getOptions(command *cobra.Command) (devcluster.Options, err
 
 func addRoundTripsFlag(command *cobra.Command, values *[]time.Duration) {
 	command.Flags().DurationSliceVar(values, "rtt", devcluster.DefaultRoundTrips[:], "the round trips between sites, as `A-B,B-C,A-C`")
+}
+
+// addTopologyFlags adds the flags that `dev up` and `bench` share. usageSuffix ends the description of each.
+func addTopologyFlags(command *cobra.Command, options *devcluster.Options, usageSuffix string) {
+	flags := command.Flags()
+	flags.IntVar(&options.VoterCount, "voters", 0, "the `count` of voters; only 5 is supported"+usageSuffix)
+	flags.IntVar(&options.ConfirmerCount, "confirmer-count", 0, "the `count` of replicas that confirm a check; only 0 is supported"+usageSuffix)
+	flags.IntVar(&options.CheckReplicas, "check-replicas", 0, "the `count` of non-voting nodes r1, r2, ..."+usageSuffix)
+	flags.DurationVar(&options.ZoneRoundTrip, "zone-rtt", 0, "the round trip between two nodes of one site"+usageSuffix)
 }
 
 func parseRoundTrips(values []time.Duration) (roundTrips [3]time.Duration, err error) {

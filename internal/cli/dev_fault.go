@@ -22,6 +22,8 @@ func newDevFaultCommand() *cobra.Command {
 		newNodeFaultCommand("pause-replica", "Send SIGSTOP to the replica alone", (*devcluster.Cluster).PauseReplica),
 		newNodeFaultCommand("pause-checks", "Send SIGSTOP to the check process alone", (*devcluster.Cluster).PauseCheckProcess),
 		newNodeFaultCommand("resume", "Send SIGCONT to the replica and its check process", (*devcluster.Cluster).Resume),
+		newNodeFaultCommand("freeze", "Stop the node's processes and both of its timebases, like a paused VM", (*devcluster.Cluster).Freeze),
+		newNodeFaultCommand("thaw", "Continue a frozen node, whose timebases omit the freeze", (*devcluster.Cluster).Thaw),
 		newNodeFaultCommand("reboot", "Kill and start the replica and its witness", (*devcluster.Cluster).Reboot),
 		newNodeFaultCommand("backup-disk", "Make a crash-consistent copy of the node's data", (*devcluster.Cluster).BackupDisk),
 		newNodeFaultCommand("restore-disk", "Reboot the node with the copy that backup-disk made", (*devcluster.Cluster).RestoreDisk),

@@ -57,6 +57,16 @@ func (c *Cluster) waitForVoters(ctx context.Context, canConfirm bool) error {
 	return os.RemoveAll(filepath.Join(c.Directory, stoppedMarksPath))
 }
 
+// RecoverAsOperator is WaitUntilReady, except that it confirms the disks if a cold start waits for that. It reports whether it did.
+func (c *Cluster) RecoverAsOperator(ctx context.Context) (hasConfirmed bool, err error) {
+	err = c.waitForNodes(ctx, c.ListNodeNames(), func(name, recoverySubject string) error {
+		err := c.confirmDisks(ctx, name, recoverySubject)
+		hasConfirmed = hasConfirmed || err == nil
+		return err
+	})
+	return hasConfirmed, err
+}
+
 func (c *Cluster) confirmDisks(ctx context.Context, name, recoverySubject string) error {
 	return deployment.Deployment(c.Directory).UseTemporaryCredentials(recoverySubject, func(credentials Credentials) error {
 		operator, err := c.NewNodeClient(name, credentials)

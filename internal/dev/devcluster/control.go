@@ -33,6 +33,8 @@ const (
 	verbStart       verb = "start"
 	verbPause       verb = "pause"
 	verbResume      verb = "resume"
+	verbFreeze      verb = "freeze"
+	verbThaw        verb = "thaw"
 	verbReboot      verb = "reboot"
 	verbBackupDisk  verb = "backup-disk"
 	verbRestoreDisk verb = "restore-disk"
@@ -152,6 +154,16 @@ func (c *Cluster) KillCheckProcess(ctx context.Context, node string) error {
 // Resume sends SIGCONT to the replica and its check process.
 func (c *Cluster) Resume(ctx context.Context, node string) error {
 	return c.sendRequest(ctx, request{Verb: verbResume, Node: node})
+}
+
+// Freeze stops the node's two timebases and then all of its processes, as a hypervisor that pauses the machine does.
+func (c *Cluster) Freeze(ctx context.Context, node string) error {
+	return c.sendRequest(ctx, request{Verb: verbFreeze, Node: node})
+}
+
+// Thaw ends a Freeze, if there is one. The timebases continue from the values at which they stopped.
+func (c *Cluster) Thaw(ctx context.Context, node string) error {
+	return c.sendRequest(ctx, request{Verb: verbThaw, Node: node})
 }
 
 // Reboot kills and starts the replica and the witness, which loses the disk mark.

@@ -63,7 +63,7 @@ func (c *Cluster) WaitUntilDown(ctx context.Context) error {
 
 // saveOptions prepares the directory, and stops a supervisor that runs with other options.
 func saveOptions(ctx context.Context, directory string, options Options) error {
-	if err := options.validateFields(); err != nil {
+	if err := options.Validate(); err != nil {
 		return err
 	}
 	saved, err := LoadOptions(directory)

@@ -71,7 +71,11 @@ func (n *network) startPeerProxies(target deployment.NodeSpec, options Options) 
 		if source.Name == target.Name {
 			continue
 		}
-		proxy, err := n.startProxy(target.Name+" peer from "+source.Name, target.PeerPort, options.GetRoundTrip(source.Site, target.Site))
+		roundTrip := options.GetRoundTrip(source.Site, target.Site)
+		if source.Site == target.Site {
+			roundTrip = options.ZoneRoundTrip
+		}
+		proxy, err := n.startProxy(target.Name+" peer from "+source.Name, target.PeerPort, roundTrip)
 		if err != nil {
 			return err
 		}

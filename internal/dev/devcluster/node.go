@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"syscall"
 
@@ -29,6 +30,7 @@ type supervisedNode struct {
 	replica, witness process
 	// pendingHostClockFault was set while the replica was paused, and is sent when it resumes.
 	pendingHostClockFault *hostclock.Fault
+	isFrozen              bool
 }
 
 func newSupervisedNode(directory, name, consoleAddress string, index int, options Options) (*supervisedNode, error) {
@@ -62,8 +64,18 @@ func newSupervisedNode(directory, name, consoleAddress string, index int, option
 func (n *supervisedNode) handleRequest(ctx context.Context, call request) error {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
+	if n.isFrozen && !slices.Contains(frozenNodeVerbs, call.Verb) {
+		return errors.New("the node is frozen; thaw it first")
+	}
 	switch call.Verb {
+	case verbFreeze:
+		return n.freezeNode(ctx)
+	case verbThaw:
+		return n.thawNode(ctx)
 	case verbUp:
+		if err := n.thawNode(ctx); err != nil {
+			return err
+		}
 		if n.replica.isPaused() {
 			return errors.Join(n.startNode(), n.resumeNode(ctx))
 		}
@@ -123,6 +135,7 @@ func (n *supervisedNode) resumeNode(ctx context.Context) error {
 func (n *supervisedNode) rebootNode(changeDisk func() error) error {
 	n.replica.killProcess()
 	n.witness.killProcess()
+	n.isFrozen = false
 	if err := changeDisk(); err != nil {
 		return err
 	}
@@ -133,7 +146,7 @@ func (n *supervisedNode) rebootNode(changeDisk func() error) error {
 func (n *supervisedNode) shutDown() {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	if err := errors.Join(n.replica.stopProcess(), n.witness.stopProcess()); err != nil {
+	if err := errors.Join(n.thawNode(context.Background()), n.replica.stopProcess(), n.witness.stopProcess()); err != nil {
 		slog.Warn("a node did not stop gracefully", "error", err)
 	}
 }
@@ -183,7 +196,7 @@ func (n *supervisedNode) setWitnessFault(ctx context.Context, fault witness.Faul
 	if err := config.WriteJSON(n.witnessFaultPath, fault); err != nil {
 		return err
 	}
-	return sendFault(ctx, &n.witness, func(ctx context.Context) error { return witness.SetFault(ctx, n.witnessSocket, fault) })
+	return n.sendWitnessFault(ctx, fault)
 }
 
 func (n *supervisedNode) setHostClockFault(ctx context.Context, fault hostclock.Fault) error {
@@ -198,7 +211,15 @@ func (n *supervisedNode) setHostClockFault(ctx context.Context, fault hostclock.
 		return nil
 	}
 	n.pendingHostClockFault = nil
+	return n.sendHostClockFault(ctx, fault)
+}
+
+func (n *supervisedNode) sendHostClockFault(ctx context.Context, fault hostclock.Fault) error {
 	return sendFault(ctx, &n.replica, func(ctx context.Context) error { return daemon.SetHostClockFault(ctx, n.faultSocket, fault) })
+}
+
+func (n *supervisedNode) sendWitnessFault(ctx context.Context, fault witness.Fault) error {
+	return sendFault(ctx, &n.witness, func(ctx context.Context) error { return witness.SetFault(ctx, n.witnessSocket, fault) })
 }
 
 // sendFault retries send while target is running, because it may not be listening yet.

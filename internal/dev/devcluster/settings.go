@@ -1,6 +1,7 @@
 package devcluster
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -50,6 +51,12 @@ type Options struct {
 	// Detach lets the cluster outlive the calling process.
 	Detach bool `json:"-"`
 
+	// VoterCount and ConfirmerCount must have values that this version supports. A VoterCount of 0 selects the default.
+	VoterCount     int `json:"-"`
+	ConfirmerCount int `json:"-"`
+
+	// ZoneRoundTrip is added between two nodes of one site, because each node has a zone of its own. Clients do not get it.
+	ZoneRoundTrip time.Duration `json:"zone_round_trip_nanos,omitempty"`
 	// RoundTrips holds the round trips a-b, b-c and a-c. Zero adds no delay.
 	RoundTrips    [3]time.Duration `json:"round_trip_nanos"`
 	MayFreeze     bool             `json:"may_freeze"`
@@ -78,11 +85,17 @@ func LoadOptions(directory string) (Options, error) {
 // getSaved returns the options without the fields that are not saved.
 func (o Options) getSaved() Options {
 	o.Directory, o.Executable, o.Detach = "", "", false
+	o.VoterCount, o.ConfirmerCount = 0, 0
 	return o
 }
 
-func (o Options) validateFields() error {
-	for _, roundTrip := range o.RoundTrips {
+// Validate names the first option that is out of range or not supported.
+func (o Options) Validate() error {
+	if voterCount := cmp.Or(o.VoterCount, config.VoterCount); voterCount != config.VoterCount || o.ConfirmerCount != 0 {
+		return fmt.Errorf("the voter count is %d and the confirmer count is %d, but this version supports only --voters %d --confirmer-count 0",
+			voterCount, o.ConfirmerCount, config.VoterCount)
+	}
+	for _, roundTrip := range append(o.RoundTrips[:], o.ZoneRoundTrip) {
 		if roundTrip < 0 || roundTrip > maxRoundTrip {
 			return fmt.Errorf("a round trip is %s, expected 0s to %s", roundTrip, maxRoundTrip)
 		}

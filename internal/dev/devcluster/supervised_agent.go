@@ -137,7 +137,7 @@ func (a *supervisedAgent) handleRequest(ctx context.Context, call request) error
 		return fmt.Errorf("the fault does not apply to %s, which has no disk", a.replica.name)
 	case call.Verb == verbKillChecks || call.Verb == verbPauseChecks:
 		return fmt.Errorf("%s is an agent, which has no check process", call.Node)
-	case slices.Contains([]verb{verbKillWitness, verbWitness, verbHostClock}, call.Verb) && a.witnessSocket == "":
+	case slices.Contains([]verb{verbKillWitness, verbWitness, verbHostClock, verbFreeze}, call.Verb) && a.witnessSocket == "":
 		return fmt.Errorf("the fault does not apply to %s, which has no scope and so uses no clock", a.replica.name)
 	default:
 		return a.supervisedNode.handleRequest(ctx, call)
