@@ -4,8 +4,11 @@ import (
 	"context"
 	"time"
 
+	"google.golang.org/grpc/metadata"
+
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/base/wait"
+	"polaris.example/grantd/internal/model"
 )
 
 // decisionPollInterval is how often WaitForDecision reads a pending request.
@@ -71,7 +74,7 @@ func (c *Client) RequestAccess(ctx context.Context, request *pb.RequestAccessReq
 	if err := validateRequestedActions("actions", request); err != nil {
 		return nil, err
 	}
-	return c.runWrite(ctx, &pb.Write{Operation: &pb.Write_RequestAccess{RequestAccess: request}})
+	return c.runWrite(confirmOmittedActions(ctx), &pb.Write{Operation: &pb.Write_RequestAccess{RequestAccess: request}})
 }
 
 // ApproveRequest approves another subject's request. The result of the last approval has the grant.
@@ -118,4 +121,9 @@ func validateRequestedActions(field string, request *pb.RequestAccessRequest) er
 		return newInvalidError(field, "is empty; leave it nil to request all actions of the entitlement")
 	}
 	return nil
+}
+
+// confirmOmittedActions tells the cluster that the call's access requests have passed validateRequestedActions.
+func confirmOmittedActions(ctx context.Context) context.Context {
+	return metadata.AppendToOutgoingContext(ctx, model.RefusesEmptyActionsHeader, "true")
 }

@@ -155,7 +155,7 @@ func (c *Client) BatchWrite(ctx context.Context, request *pb.BatchWriteRequest) 
 	}
 	retry := failover{router: &c.router}
 	for {
-		outcome := c.sendBatch(ctx, remaining)
+		outcome := c.sendBatch(confirmOmittedActions(ctx), remaining)
 		if outcome.err != nil && (len(remaining) == 0 || *remaining[0].result == nil) {
 			return nil, wrapContextError(ctx, getBatchError(outcome))
 		}

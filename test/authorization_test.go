@@ -124,7 +124,7 @@ func newOwnerEntitlement() *pb.CreateEntitlementRequest {
 }
 
 func (f *authorizationFixture) newAccessRequest() *pb.RequestAccessRequest {
-	return &pb.RequestAccessRequest{Entitlement: f.entitlementID, Justification: "test"}
+	return &pb.RequestAccessRequest{Entitlement: f.entitlementID, AllActions: true, Justification: "test"}
 }
 
 func (f *authorizationFixture) newReview() *pb.ReviewRequest {

@@ -243,3 +243,27 @@ func TestWatchOverHTTPSEndsWithItsCredential(t *testing.T) {
 	}
 	expectFailure(t, apierror.FromProto(response.GetError()), apierror.Unauthenticated)
 }
+
+func TestOnlyPlainGRPCMustConfirmThatARequestOmitsItsActions(t *testing.T) {
+	const name, subject = "omitted-actions", "omitted:alice"
+	cluster, ctx := harness.GetSharedCluster(t), harness.NewContext(t)
+	newCommandLine(t, cluster, "").requireOutput("entitlement", "create", name, "read,drop", name, "--requester", subject, "--approvals", "0")
+	credentials := requireValue(cluster.IssueCredentials(subject))(t)
+	newRequest := func(asksForAll bool) *pb.RequestAccessRequest {
+		return &pb.RequestAccessRequest{OperationId: client.NewOperationID(), Entitlement: name, Justification: "test", AllActions: asksForAll}
+	}
+	newCommandLine(t, cluster, subject).requireRequest("request", name, "test")
+	elevation := pb.NewElevationServiceClient(harness.DialGRPC(t, cluster, "a1", credentials))
+	if _, err := elevation.RequestAccess(ctx, newRequest(false)); err == nil || !strings.Contains(err.Error(), "all_actions") {
+		t.Fatalf("an empty list over gRPC returned the error %v, expected one that names all_actions", err)
+	}
+	request, retried := newRequest(true), &pb.WriteResult{}
+	granted := requireValue(elevation.RequestAccess(ctx, request))(t).GetGrant()
+	request.AllActions = false
+	jsonClient := harness.NewJSONClient(t, cluster, "a1", credentials)
+	harness.RequireNoError(t, jsonClient.CallMethod(ctx, "RequestAccess", newRequest(false), &pb.WriteResult{}))
+	harness.RequireNoError(t, jsonClient.CallMethod(ctx, "RequestAccess", request, retried))
+	if len(granted.GetActions()) != 2 || !proto.Equal(retried.GetGrant(), granted) {
+		t.Errorf("all_actions granted {%v}, and its retry in JSON {%v}; expected one grant with both actions", granted, retried.GetGrant())
+	}
+}

@@ -22,8 +22,8 @@ import (
 	"polaris.example/grantd/internal/model/trust"
 	"polaris.example/grantd/internal/ops/deployment"
 	"polaris.example/grantd/internal/pki"
-	"polaris.example/grantd/test/harness"
 	"polaris.example/grantd/internal/protocol/recovery"
+	"polaris.example/grantd/test/harness"
 )
 
 func (d *testDeployment) stopMachine(name string) {

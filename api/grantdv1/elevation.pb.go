@@ -1141,8 +1141,8 @@ type RequestAccessRequest struct {
 	EarlierRequestId string `protobuf:"bytes,7,opt,name=earlier_request_id,json=earlierRequestId,proto3" json:"earlier_request_id,omitempty"`
 	// Moves the end of the grants of earlier_request_id, which must be ACTIVE, instead of creating new ones. It needs the same approvals.
 	Extend bool `protobuf:"varint,8,opt,name=extend,proto3" json:"extend,omitempty"`
-	// Asks for all actions that the entitlement allows. gRPC needs this in place of actions, because it cannot tell an empty list
-	// from an omitted one. In JSON, omitting actions has the same meaning.
+	// Confirms that actions is omitted on purpose. gRPC requires this, because it cannot tell an empty list from an omitted one.
+	// JSON can, and does not need it. It has no effect beside actions or earlier_request_id.
 	AllActions bool `protobuf:"varint,9,opt,name=all_actions,json=allActions,proto3" json:"all_actions,omitempty"`
 	// Optional: the most that the caller means to ask for. The request is refused if its defaults come to more,
 	// as they do if the entitlement or one of its action sets has grown since the caller read it.

@@ -12,6 +12,7 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/model/apierror"
 )
 
 func newRequestsExtendCommand() *cobra.Command {
@@ -59,6 +60,10 @@ func newFollowUpCommand(command *cobra.Command, request *pb.RequestAccessRequest
 			return err
 		}
 		result, err := s.client.RequestAccess(ctx, request)
+		if apierror.IsFormatRefusal(err, "max_access") {
+			request.MaxAccess = nil
+			result, err = s.client.RequestAccess(ctx, request)
+		}
 		if err != nil {
 			return addRetryHint(err, request.OperationId)
 		}
@@ -129,14 +134,15 @@ func (s *session) resolveEarlierRequest(
 		if err != nil || len(event.AdditionalChanges) == 0 {
 			return err
 		}
+		var parts []*pb.ResourceAccess
+		for _, change := range append([]*pb.Change{event.Change}, event.AdditionalChanges...) {
+			parts = append(parts, &pb.ResourceAccess{Resource: change.Resource, Actions: change.Actions})
+		}
 		if narrowed.Resource != "" {
-			var parts []*pb.ResourceAccess
-			for _, change := range append([]*pb.Change{event.Change}, event.AdditionalChanges...) {
-				parts = append(parts, &pb.ResourceAccess{Resource: change.Resource, Actions: change.Actions})
-			}
 			request.Actions, err = selectPartActions(parts, narrowed)
 			return err
 		}
+		request.MaxAccess = parts
 		return s.checkBundleNotWidened(ctx, request.Entitlement, event)
 	}
 }
@@ -157,6 +163,7 @@ func (s *session) copyEarlierAttempt(ctx context.Context, reference string, requ
 	request.EarlierRequestId = sent.EarlierRequestId
 	if sent.EarlierRequestId == "" {
 		copyRequestDefaults(request, sent)
+		request.MaxAccess = sent.MaxAccess
 	}
 	return true, nil
 }
@@ -235,6 +242,7 @@ func (s *session) copyAuditedRequest(ctx context.Context, reference string, requ
 }
 
 // checkBundleNotWidened fails if entitlement covers more than the bundle that event requested. A request names one part or all.
+// From cluster format 5, max_access enforces the same in the write itself.
 func (s *session) checkBundleNotWidened(ctx context.Context, entitlement string, event *pb.AuditEvent) error {
 	response, err := s.client.ListEntitlements(ctx, &pb.ListEntitlementsRequest{Entitlement: entitlement})
 	if err != nil || len(response.GetEntitlements()) == 0 {

@@ -136,7 +136,7 @@ func (s *expensiveState) listBoundedWrites() []boundedWrite {
 		{"admin", `accept_grants {}`, 1, constantWork, statetest.Succeeded},
 		{"admin", `revoke {grant_id: "TREE_GRANT"}`, 1, constantWork, statetest.Succeeded},
 		{"job", `revoke_subject {subject: "job"}`, 1, constantWork, statetest.Succeeded},
-		{"admin", `suspend_subject {subject: "wide"}`, 1, byPersonSubjects, statetest.Succeeded},
+		{"admin", `suspend_subject {subject: "wide"}`, 1, byPersonSubjects | byReachedGroups, statetest.Succeeded},
 		{"admin", `delete_group {group: "top"}`, 1, constantWork, statetest.Succeeded},
 	}
 }

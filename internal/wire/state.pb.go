@@ -1668,7 +1668,9 @@ type StoredRevocation struct {
 	// For a subject, from format 4 on: that of the write, which tells it from others in its log entry.
 	OperationId []byte `protobuf:"bytes,4,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
 	// From format 4 on, the position of the write in its log entry.
-	Position      uint32 `protobuf:"varint,5,opt,name=position,proto3" json:"position,omitempty"`
+	Position uint32 `protobuf:"varint,5,opt,name=position,proto3" json:"position,omitempty"`
+	// For a subject, from format 5: the write ran without a clock, so its floor can be far behind the true time.
+	LacksClock    bool `protobuf:"varint,6,opt,name=lacks_clock,json=lacksClock,proto3" json:"lacks_clock,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1736,6 +1738,13 @@ func (x *StoredRevocation) GetPosition() uint32 {
 		return x.Position
 	}
 	return 0
+}
+
+func (x *StoredRevocation) GetLacksClock() bool {
+	if x != nil {
+		return x.LacksClock
+	}
+	return false
 }
 
 // StoredShapes has the shapes of one grantee's patterns with wildcards.
@@ -1915,8 +1924,13 @@ type StoredRequest struct {
 	IsRetainedWithGrant bool `protobuf:"varint,13,opt,name=is_retained_with_grant,json=isRetainedWithGrant,proto3" json:"is_retained_with_grant,omitempty"`
 	// From format 4, the credential groups among the entitlement's requesters that the requester had.
 	RequesterGroups *grantdv1.Principals `protobuf:"bytes,14,opt,name=requester_groups,json=requesterGroups,proto3" json:"requester_groups,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// From format 5: the requester had other paths than path_keys to the entitlement's stored groups. The grants then have
+	// no path in the check index, but StoredDependencies on path_keys, which is replaced if one of its memberships is removed.
+	HasReplaceablePath bool `protobuf:"varint,15,opt,name=has_replaceable_path,json=hasReplaceablePath,proto3" json:"has_replaceable_path,omitempty"`
+	// From format 5, for a granted extension: the IDs, in key form, of the earlier requests of its grants with an undelivered break-glass message.
+	UnnotifiedRequestKeys [][]byte `protobuf:"bytes,16,rep,name=unnotified_request_keys,json=unnotifiedRequestKeys,proto3" json:"unnotified_request_keys,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *StoredRequest) Reset() {
@@ -2001,6 +2015,20 @@ func (x *StoredRequest) GetIsRetainedWithGrant() bool {
 func (x *StoredRequest) GetRequesterGroups() *grantdv1.Principals {
 	if x != nil {
 		return x.RequesterGroups
+	}
+	return nil
+}
+
+func (x *StoredRequest) GetHasReplaceablePath() bool {
+	if x != nil {
+		return x.HasReplaceablePath
+	}
+	return false
+}
+
+func (x *StoredRequest) GetUnnotifiedRequestKeys() [][]byte {
+	if x != nil {
+		return x.UnnotifiedRequestKeys
 	}
 	return nil
 }
@@ -3045,7 +3073,9 @@ type StoredShapes_Shape struct {
 	// The issuer of the grant that set bucket.
 	Issuer string `protobuf:"bytes,5,opt,name=issuer,proto3" json:"issuer,omitempty"`
 	// The grants that were created with this shape and not purged, or 0 if one precedes format 4.
-	GrantCount    uint64 `protobuf:"varint,6,opt,name=grant_count,json=grantCount,proto3" json:"grant_count,omitempty"`
+	GrantCount uint64 `protobuf:"varint,6,opt,name=grant_count,json=grantCount,proto3" json:"grant_count,omitempty"`
+	// From format 5: the IDs, in key form, of all its grants that may be live. Empty if some are not recorded.
+	GrantKeys     [][]byte `protobuf:"bytes,7,rep,name=grant_keys,json=grantKeys,proto3" json:"grant_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3120,6 +3150,13 @@ func (x *StoredShapes_Shape) GetGrantCount() uint64 {
 		return x.GrantCount
 	}
 	return 0
+}
+
+func (x *StoredShapes_Shape) GetGrantKeys() [][]byte {
+	if x != nil {
+		return x.GrantKeys
+	}
+	return nil
 }
 
 var File_grantd_wire_v1_state_proto protoreflect.FileDescriptor
@@ -3283,15 +3320,17 @@ const file_grantd_wire_v1_state_proto_rawDesc = "" +
 	"\x12StoredAdminsChange\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\"(\n" +
 	"\x0fStoredGroupRoot\x12\x15\n" +
-	"\x06id_key\x18\x01 \x01(\fR\x05idKey\"\xad\x01\n" +
+	"\x06id_key\x18\x01 \x01(\fR\x05idKey\"\xce\x01\n" +
 	"\x10StoredRevocation\x12\x18\n" +
 	"\arevoker\x18\x01 \x01(\tR\arevoker\x12(\n" +
 	"\x10floor_unix_nanos\x18\x02 \x01(\x10R\x0efloorUnixNanos\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12!\n" +
 	"\foperation_id\x18\x04 \x01(\fR\voperationId\x12\x1a\n" +
-	"\bposition\x18\x05 \x01(\rR\bposition\"\x82\x02\n" +
+	"\bposition\x18\x05 \x01(\rR\bposition\x12\x1f\n" +
+	"\vlacks_clock\x18\x06 \x01(\bR\n" +
+	"lacksClock\"\xa1\x02\n" +
 	"\fStoredShapes\x12:\n" +
-	"\x06shapes\x18\x01 \x03(\v2\".grantd.wire.v1.StoredShapes.ShapeR\x06shapes\x1a\xb5\x01\n" +
+	"\x06shapes\x18\x01 \x03(\v2\".grantd.wire.v1.StoredShapes.ShapeR\x06shapes\x1a\xd4\x01\n" +
 	"\x05Shape\x12\x1c\n" +
 	"\twildcards\x18\x01 \x01(\x04R\twildcards\x12#\n" +
 	"\rsegment_count\x18\x02 \x01(\rR\fsegmentCount\x12\x18\n" +
@@ -3299,14 +3338,16 @@ const file_grantd_wire_v1_state_proto_rawDesc = "" +
 	"\x06bucket\x18\x04 \x01(\x04R\x06bucket\x12\x16\n" +
 	"\x06issuer\x18\x05 \x01(\tR\x06issuer\x12\x1f\n" +
 	"\vgrant_count\x18\x06 \x01(\x04R\n" +
-	"grantCount\"\x93\x01\n" +
+	"grantCount\x12\x1d\n" +
+	"\n" +
+	"grant_keys\x18\a \x03(\fR\tgrantKeys\"\x93\x01\n" +
 	"\x0fStoredActionSet\x12\x18\n" +
 	"\aactions\x18\x01 \x03(\tR\aactions\x12#\n" +
 	"\rchanged_index\x18\x02 \x01(\x04R\fchangedIndex\x12\x18\n" +
 	"\adeleted\x18\x03 \x01(\bR\adeleted\x12'\n" +
 	"\x0fadded_sequences\x18\x04 \x03(\x04R\x0eaddedSequences\"A\n" +
 	"\x11StoredRoleBinding\x12,\n" +
-	"\x06scopes\x18\x01 \x03(\v2\x14.grantd.v1.RoleScopeR\x06scopes\"\xa3\x03\n" +
+	"\x06scopes\x18\x01 \x03(\v2\x14.grantd.v1.RoleScopeR\x06scopes\"\x8d\x04\n" +
 	"\rStoredRequest\x122\n" +
 	"\arequest\x18\x01 \x01(\v2\x18.grantd.v1.AccessRequestR\arequest\x12)\n" +
 	"\x10requester_serial\x18\x02 \x01(\tR\x0frequesterSerial\x12)\n" +
@@ -3316,7 +3357,9 @@ const file_grantd_wire_v1_state_proto_rawDesc = "" +
 	"\tpath_keys\x18\v \x03(\fR\bpathKeys\x12<\n" +
 	"\tapprovals\x18\f \x03(\v2\x1e.grantd.wire.v1.StoredApprovalR\tapprovals\x123\n" +
 	"\x16is_retained_with_grant\x18\r \x01(\bR\x13isRetainedWithGrant\x12@\n" +
-	"\x10requester_groups\x18\x0e \x01(\v2\x15.grantd.v1.PrincipalsR\x0frequesterGroups\"\x94\x01\n" +
+	"\x10requester_groups\x18\x0e \x01(\v2\x15.grantd.v1.PrincipalsR\x0frequesterGroups\x120\n" +
+	"\x14has_replaceable_path\x18\x0f \x01(\bR\x12hasReplaceablePath\x126\n" +
+	"\x17unnotified_request_keys\x18\x10 \x03(\fR\x15unnotifiedRequestKeys\"\x94\x01\n" +
 	"\x0eStoredApproval\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12/\n" +
 	"\x13reinstatement_count\x18\x02 \x01(\x04R\x12reinstatementCount\x12\x1b\n" +

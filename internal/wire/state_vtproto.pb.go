@@ -1665,6 +1665,16 @@ func (m *StoredRevocation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LacksClock {
+		i--
+		if m.LacksClock {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.Position != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Position))
 		i--
@@ -1729,6 +1739,15 @@ func (m *StoredShapes_Shape) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.GrantKeys) > 0 {
+		for iNdEx := len(m.GrantKeys) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.GrantKeys[iNdEx])
+			copy(dAtA[i:], m.GrantKeys[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.GrantKeys[iNdEx])))
+			i--
+			dAtA[i] = 0x3a
+		}
 	}
 	if m.GrantCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GrantCount))
@@ -1978,6 +1997,27 @@ func (m *StoredRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.UnnotifiedRequestKeys) > 0 {
+		for iNdEx := len(m.UnnotifiedRequestKeys) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.UnnotifiedRequestKeys[iNdEx])
+			copy(dAtA[i:], m.UnnotifiedRequestKeys[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UnnotifiedRequestKeys[iNdEx])))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0x82
+		}
+	}
+	if m.HasReplaceablePath {
+		i--
+		if m.HasReplaceablePath {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x78
 	}
 	if m.RequesterGroups != nil {
 		if vtmsg, ok := interface{}(m.RequesterGroups).(interface {
@@ -3567,6 +3607,9 @@ func (m *StoredRevocation) SizeVT() (n int) {
 	if m.Position != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Position))
 	}
+	if m.LacksClock {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3595,6 +3638,12 @@ func (m *StoredShapes_Shape) SizeVT() (n int) {
 	}
 	if m.GrantCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.GrantCount))
+	}
+	if len(m.GrantKeys) > 0 {
+		for _, b := range m.GrantKeys {
+			l = len(b)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3723,6 +3772,15 @@ func (m *StoredRequest) SizeVT() (n int) {
 			l = proto.Size(m.RequesterGroups)
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.HasReplaceablePath {
+		n += 2
+	}
+	if len(m.UnnotifiedRequestKeys) > 0 {
+		for _, b := range m.UnnotifiedRequestKeys {
+			l = len(b)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8059,6 +8117,26 @@ func (m *StoredRevocation) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksClock", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksClock = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8238,6 +8316,38 @@ func (m *StoredShapes_Shape) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GrantKeys", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.GrantKeys = append(m.GrantKeys, make([]byte, postIndex-iNdEx))
+			copy(m.GrantKeys[len(m.GrantKeys)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8934,6 +9044,58 @@ func (m *StoredRequest) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 			}
+			iNdEx = postIndex
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasReplaceablePath", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasReplaceablePath = bool(v != 0)
+		case 16:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnnotifiedRequestKeys", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnnotifiedRequestKeys = append(m.UnnotifiedRequestKeys, make([]byte, postIndex-iNdEx))
+			copy(m.UnnotifiedRequestKeys[len(m.UnnotifiedRequestKeys)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

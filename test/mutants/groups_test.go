@@ -46,6 +46,18 @@ var groupMutants = []mutant{
 		expectedFailure: "no valid path leads to the named grant",
 	},
 	{
+		name:            "an elevation outlives its last path",
+		edits:           []edit{{"state/writes/grants/revoke.go", "present.Path.ExpiresAt < dependent.GetValidity().ExpiresAt", "false"}},
+		scenario:        "TestElevationEndsWithItsLastPath",
+		expectedFailure: "no valid path leads to the named grant",
+	},
+	{
+		name:            "an elevation ends with its first path",
+		edits:           []edit{{"state/writes/grants/revoke.go", "present.Path.ExpiresAt < dependent.GetValidity().ExpiresAt", "true"}},
+		scenario:        "TestElevationEndsWithItsLastPath",
+		expectedFailure: "a valid path leads to a matching grant",
+	},
+	{
 		name: "a release ends only the first grant of a bundle",
 		edits: []edit{
 			{"state/writes/grants/revoke.go", "e.RevokeRecord(other, e.NewRevocation())", "_ = other"},

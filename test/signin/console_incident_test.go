@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -66,6 +67,9 @@ func TestRequestFormGrantsNoPartThatItDidNotShow(t *testing.T) {
 	form = form.submitForm("Nothing was sent", "payments")
 	testutil.RequireEqual(t, "request count", len(s.listRequests(t, s.subject)), 0)
 	form.submitForm("Access granted")
+	// max_access covers an update between the console's read of the entitlement and its write.
+	events := s.runAsAdmin(t, "audit", "list", "--subject", s.subject, "--json")
+	testutil.RequireEqual(t, "the request has max_access", regexp.MustCompile(`"max_access":\s*\[\s*{`).MatchString(events), true)
 }
 
 func TestExtensionThatIsSentAgainSaysThatNothingChanged(t *testing.T) {

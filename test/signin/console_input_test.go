@@ -161,7 +161,7 @@ func (s *consoleSession) createRequests(count int) (requesters []string) {
 	s.runAsAdmin(s.t, arguments...)
 	for _, requester := range requesters {
 		_, err := s.dialElevation(s.t, requester).RequestAccess(harness.NewContext(s.t),
-			&pb.RequestAccessRequest{OperationId: client.NewOperationID(), Entitlement: name, Justification: "incident"})
+			&pb.RequestAccessRequest{OperationId: client.NewOperationID(), Entitlement: name, AllActions: true, Justification: "incident"})
 		harness.RequireNoError(s.t, err)
 	}
 	return requesters

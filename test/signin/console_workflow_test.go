@@ -106,7 +106,7 @@ func testApprovalQueue(s *consoleSession) {
 	name := s.listRequests(s.t, requesters[1])[0].GetEntitlementName()
 	s.runAsAdmin(s.t, "entitlement", "update", name, "--add-resource", "sudo=ssh/**")
 	_, err := s.dialElevation(s.t, requesters[1]).RequestAccess(harness.NewContext(s.t),
-		&pb.RequestAccessRequest{OperationId: client.NewOperationID(), Entitlement: name, Justification: "incident"})
+		&pb.RequestAccessRequest{OperationId: client.NewOperationID(), Entitlement: name, AllActions: true, Justification: "incident"})
 	harness.RequireNoError(s.t, err)
 	s.openPage("approvals?search=sudo")
 	s.waitForText(".review", "db/**", "ssh/**", "sudo")

@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"google.golang.org/protobuf/compiler/protogen"
@@ -15,6 +16,9 @@ const (
 	inRequest usage = iota
 	inResponse
 )
+
+// selectorLists are the lists whose omission selects everything, and for which the server therefore refuses an empty value.
+var selectorLists = []string{"RequestAccessRequest.actions", "RequestAccessRequest.max_access", "RoleRequest.scopes"}
 
 // schemaSet holds the named JSON Schemas, which follow the protobuf JSON mapping with snake_case names.
 type schemaSet map[string]object
@@ -54,6 +58,9 @@ func (s schemaSet) addField(field *protogen.Field, use usage) object {
 	switch {
 	case field.Desc.IsMap():
 		return object{"type": "object", "additionalProperties": s.addValue(field.Message.Fields[1], use)}
+	case slices.Contains(selectorLists, getSchemaName(field.Desc)):
+		// With "null" among the types, generated clients leave the list unset instead of sending an empty one.
+		return object{"type": []string{"array", "null"}, "minItems": 1, "items": s.addValue(field, use)}
 	case field.Desc.IsList():
 		return object{"type": "array", "items": s.addValue(field, use)}
 	default:

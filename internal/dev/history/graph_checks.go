@@ -184,7 +184,7 @@ func (g *graph) findFaultInWrite(op *operation, write *pb.Write, result *pb.Writ
 	case write.GetAddMember() != nil && slices.Contains(g.appendGroups([]grantee{{group: l.group}}, lower.isValid), l.grantee):
 		return "a membership closes a cycle"
 	case mayGrant(op):
-		return g.elevations.findFaultInGrant(op, l)
+		return g.findFaultInElevation(op, l)
 	}
 	return ""
 }

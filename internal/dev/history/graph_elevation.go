@@ -133,7 +133,9 @@ func (g *graph) addBundle(op *operation, request *pb.AccessRequest) {
 	for _, id := range ids {
 		m.grants[id] = append(m.grants[id], links...)
 	}
-	m.grantsByGroup[request.StoredGroup] = append(m.grantsByGroup[request.StoredGroup], links...)
+	if !g.hasReplaceablePath(links[0]) {
+		m.grantsByGroup[request.StoredGroup] = append(m.grantsByGroup[request.StoredGroup], links...)
+	}
 }
 
 // resolveWrite applies op to the elevations that it extends or ends.
@@ -157,7 +159,8 @@ func (m *graphElevations) resolveWrite(op *operation) {
 }
 
 // findFaultInGrant verifies an acknowledged write that created or extended l, the first link of a bundle.
-func (m *graphElevations) findFaultInGrant(op *operation, l *link) string {
+func (g *graph) findFaultInElevation(op *operation, l *link) string {
+	m := &g.elevations
 	request, result := m.getRequest(op), op.graphWrite.result
 	floor, approvers := toTime(result.GetTimeFloor()), map[string]bool{}
 	for _, approval := range m.approvals[request.GetRequestId()] {
@@ -174,7 +177,9 @@ func (m *graphElevations) findFaultInGrant(op *operation, l *link) string {
 		return "an elevation outlasts its ttl"
 	case l.creation != op && !l.mayLastUntil(floor+1, op):
 		return "an extension revives what had ended"
-	case request.GetStoredGroup() != "" && len(l.path) == len(result.Grant.MembershipIds) &&
+	case request.GetStoredGroup() != "" && len(result.Grant.MembershipIds) == 0 && !g.mayHavePathUntilExpiry(op, request):
+		return "no path from the requester of an elevation to a group of its entitlement lasts until its expiry"
+	case len(result.Grant.MembershipIds) > 0 && len(l.path) == len(result.Grant.MembershipIds) &&
 		!l.hasPath(request.Requester, grantee{group: request.StoredGroup}):
 		return "the memberships of an elevation do not lead from its requester to its group"
 	case !slices.ContainsFunc(m.definitions[request.GetEntitlementId()], permitsRequest):

@@ -16,6 +16,7 @@ func (g *graph) resolveRequesterRemovals() {
 			}
 		}
 	}
+	g.resolveReplaceablePaths(deletionIndexes)
 	for _, op := range g.writes {
 		definition := op.graphWrite.request.GetUpdateEntitlement().GetEntitlement()
 		if definition == nil {
@@ -24,7 +25,7 @@ func (g *graph) resolveRequesterRemovals() {
 		remaining := definition.GetRequesters().GetStoredGroups()
 		for _, l := range g.elevations.grants[definition.EntitlementId] {
 			if group := g.elevations.getRequest(l.creation).GetStoredGroup(); group == "" || slices.Contains(remaining, group) ||
-				slices.Contains(definition.GetRequesters().GetSubjects(), l.grantee.subject) {
+				slices.Contains(definition.GetRequesters().GetSubjects(), l.grantee.subject) || g.hasReplaceablePath(l) {
 				continue
 			}
 			mustRemain, mayRemain := g.findMembershipBounds(op, l, remaining, deletionIndexes)

@@ -64,6 +64,28 @@ func (s scenario) requireTextWrite(caller, format string, arguments ...any) (res
 }
 
 // Only the history checker judges the checks after the ending, so the mutants of this scenario test it too.
+func TestElevationEndsWithItsLastPath(t *testing.T) {
+	const requester, resource = "user:alice", history.GraphPrefix + "a/logs"
+	s, teams := newScenario(t, Options{Seed: 1}), []string{"sre", "dba"}
+	for index, team := range teams {
+		s.requireTextWrite(adminSubject, `create_group {group: %q}`, team)
+		s.requireTextWrite(adminSubject, `add_member {group: %q subject: %q ttl {seconds: %d}}`, team, requester, 600-100*index)
+	}
+	entitlement := s.requireTextWrite(adminSubject, `create_entitlement {reason: %q entitlement {
+		name: "logs" requesters {stored_groups: ["dba", "sre"]} max_ttl {seconds: 60} resource: %q actions: "read"
+	}}`, history.GraphReason, resource).Entitlement
+	s.requireTextWrite(requester, `request_access {entitlement: %q justification: %q ttl {seconds: 60}}`,
+		entitlement.EntitlementId, history.GraphReason)
+	for _, team := range teams {
+		s.requireTextWrite(adminSubject, `remove_member {group: %q subject: %q}`, team, requester)
+		// The history checker judges the answer.
+		query := model.Query{Subject: requester, Action: "read", Resource: resource}
+		if check := s.checkAndWait(s.machines[1], query, modeQuorum); check.Err != nil {
+			t.Fatal(check.Err)
+		}
+	}
+}
+
 func TestEveryGrantOfABundleEnds(t *testing.T) {
 	const requester, first, second = "user:alice", history.GraphPrefix + "a/logs", history.GraphPrefix + "b/data"
 	for _, ending := range []string{"cancellation", "removal from the group"} {

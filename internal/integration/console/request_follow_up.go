@@ -97,7 +97,7 @@ func newFollowUpForm(isExtension bool) formHandler {
 			if err != nil {
 				return nil, err
 			}
-			if err := p.checkApprovalRule(); err != nil {
+			if _, err := p.checkApprovalRule(); err != nil {
 				return nil, err
 			}
 			extendedID := p.GetField(extendedRequestField)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	pb "polaris.example/grantd/api/grantdv1"
@@ -41,26 +42,26 @@ func formatApprovalRule(entitlement *pb.Entitlement) string {
 }
 
 // checkApprovalRule refuses a form that showed another rule, or other parts, than the entitlement has now.
-// The write reports an entitlement that cannot be requested.
-func (p *page) checkApprovalRule() error {
+// For a whole bundle, it returns the parts that the form showed. The write reports an entitlement that cannot be requested.
+func (p *page) checkApprovalRule() (shownParts []*pb.ResourceAccess, _ error) {
 	if p.GetField(approvalRuleField) == "" {
-		return nil
+		return nil, nil
 	}
 	current, err := p.findEntitlement(p.GetField("entitlement"), pb.ListEntitlementsRequest_REQUESTABLE)
 	switch {
 	case isNotFound(err):
-		return nil
+		return nil, nil
 	case err == nil && formatApprovalRule(current) != p.GetField(approvalRuleField):
-		return apierror.New(apierror.FailedPrecondition, "The approval rule was changed to %s while the form was open. "+
+		return nil, apierror.New(apierror.FailedPrecondition, "The approval rule was changed to %s while the form was open. "+
 			"Nothing was sent. Check the new terms below, and send the form again.", formatApprovalRule(current))
 	case err == nil && p.GetField(partsField) != "" && !p.request.Form.Has("resource"):
 		if err = p.expandActionSets(current); err == nil && hashParts(current) != p.GetField(partsField) {
-			return apierror.New(apierror.FailedPrecondition,
+			return nil, apierror.New(apierror.FailedPrecondition,
 				"The access was changed while the form was open. Nothing was sent. Check the new terms below, and send the form again.")
 		}
-		return err
+		return listParts(current), err
 	default:
-		return err
+		return nil, err
 	}
 }
 
@@ -161,14 +162,21 @@ func requestAccess(p *page, operationID string) (*pb.WriteResult, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := p.checkApprovalRule(); err != nil {
+	shownParts, err := p.checkApprovalRule()
+	if err != nil {
 		return nil, err
 	}
 	shownID := p.GetField("entitlement_id")
-	result, err := p.elevation.RequestAccess(p.request.Context(), &pb.RequestAccessRequest{
+	request := &pb.RequestAccessRequest{
 		OperationId: operationID, Entitlement: cmp.Or(shownID, p.GetField("entitlement")), Resource: p.GetField("resource"),
 		Actions: splitList(p.GetField("actions")), Ttl: ttl, Justification: p.getTrimmedField("justification"),
-	})
+		AllActions: !p.request.Form.Has("actions"), MaxAccess: shownParts,
+	}
+	result, err := p.elevation.RequestAccess(p.request.Context(), proto.CloneOf(request))
+	if apierror.IsFormatRefusal(err, "max_access") {
+		request.MaxAccess = nil
+		result, err = p.elevation.RequestAccess(p.request.Context(), request)
+	}
 	if shownID != "" && isAboutField(err, "entitlement") {
 		current, _ := p.findEntitlement(p.GetField("entitlement"), pb.ListEntitlementsRequest_REQUESTABLE)
 		if current != nil && current.GetEntitlementId() != shownID {

@@ -14,11 +14,12 @@ import (
 
 // validateSelectors refuses an empty value for a field whose omission means "all". The decoded
 // message cannot tell the two apart, and an empty value is usually a variable that was not set.
-// data must be the JSON from which message was decoded.
+// data must be the JSON from which message was decoded. An access request that omits its actions gets all_actions.
 func validateSelectors(data []byte, message proto.Message) *apierror.Error {
 	switch message := message.(type) {
 	case *pb.RequestAccessRequest:
-		return refuseEmptyFields(data, message, "resource", "actions")
+		message.AllActions = len(message.Actions) == 0
+		return refuseEmptyFields(data, message, "resource", "actions", "max_access")
 	case *pb.ListGrantsRequest:
 		return refuseEmptyFields(data, message, "subject", "resource", "parent_grant_id", "group", "covered_path", "action",
 			"action_set", "issuer")

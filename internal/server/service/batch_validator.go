@@ -30,7 +30,9 @@ func (v *batchValidator) validateWrite(ctx context.Context, write *pb.Write) *ap
 	if failure := v.service.checkValidityForWrite(v.caller, write); failure != nil {
 		return failure
 	}
-	if failure := state.ValidateRetry(write); failure != nil || validateAgainstState(v.service.Replica.GetSummary(), write) == nil {
+	summary := v.service.Replica.GetSummary()
+	actionsFailure := resolveOmittedActions(ctx, summary.GetClusterFormat(), write.GetRequestAccess())
+	if failure := state.ValidateRetry(write); failure != nil || cmp.Or(actionsFailure, validateAgainstState(summary, write)) == nil {
 		return failure
 	}
 	if v.confirmed == nil {
@@ -47,7 +49,7 @@ func (v *batchValidator) validateWrite(ctx context.Context, write *pb.Write) *ap
 		// A node of an earlier release has accepted the first attempt.
 		return state.CheckFormat(v.confirmed, write)
 	}
-	return validateAgainstState(v.confirmed, write)
+	return cmp.Or(actionsFailure, validateAgainstState(v.confirmed, write))
 }
 
 func validateAgainstState(summary *tables.Summary, write *pb.Write) *apierror.Error {

@@ -46,3 +46,11 @@ func ParseOptionalID(key []byte) model.ID {
 	}
 	return model.IDFromKey(key)
 }
+
+// EncodeIDs returns the key form of each of ids.
+func EncodeIDs(ids []model.ID) (keys [][]byte) {
+	for _, id := range ids {
+		keys = append(keys, id.AppendKey(nil))
+	}
+	return keys
+}

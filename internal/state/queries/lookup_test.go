@@ -247,10 +247,10 @@ func TestShapesOfOneGranteeAreLimitedAndReclaimed(t *testing.T) {
 		delegator := fmt.Sprint("delegator", number/tables.MaxShapeCountPerIssuer)
 		f.RunWrite(delegator, delegation, f.RunWrite("admin", root, delegator).Grant.GrantId, getPattern(number, "a"))
 	}
-	f.RunWrite("admin", `revoke_subject {subject: "bob"}`)
 	f.ExpectRefusal("alice", apierror.LimitExceeded, delegation, parent.GrantId, getPattern(255, "a"))
 	f.RunWrite("alice", delegation, parent.GrantId, getPattern(1, "b"))
 	f.RunWrite("admin", `grant {subject: "bob" resource: %q actions: "read" ttl {seconds: 60}}`, getPattern(255, "a"))
+	f.RunWrite("admin", `revoke_subject {subject: "bob"}`)
 	for range 20 {
 		f.AdvanceTime(10 * time.Minute)
 	}

@@ -114,6 +114,11 @@ func (r *Reporter) isEndedBy(snapshot *index.Snapshot, g entity.Grant, operation
 	if g.RevokedIndex != 0 || revokedIndex == 0 {
 		return false
 	}
+	// A retry is answered until one hour after the time of its ID, and a grant is retained until one hour
+	// after its expiry. Without a clock that time also stands in for the floor, so every attempt counts the same grants.
+	if stored.LacksClock && g.GetValidity().ExpiresAt <= operationID.GetTime() {
+		return false
+	}
 	if g.MemberOf != "" {
 		deletedIndex := r.Groups.GetGroup(g.MemberOf).DeletedIndex
 		if deletedIndex != 0 && deletedIndex < revokedIndex || deletedIndex == revokedIndex && snapshot.FindGroupDeletion(g.MemberOf) < sequence {

@@ -1,6 +1,7 @@
 package removals_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -70,4 +71,17 @@ func TestLoggedGrantWithALiteralAsteriskStillApplies(t *testing.T) {
 	f.ExpectWrite("admin", write, statetest.Succeeded)
 	f.ExpectCheck("alice", "reports-*", pb.Reason_ALLOWED)
 	f.ExpectCheck("alice", "reports-1", pb.Reason_NO_GRANT)
+}
+
+// The cluster has no list of valid subjects, and a removal must succeed without a clock or a search. So the result reports the mistake.
+func TestRemovalOfAMisspelledSubjectSucceedsAndReportsNoMatch(t *testing.T) {
+	f := statetest.NewFixture(t)
+	f.IssueGrant("alice@example.com", time.Hour)
+	for _, report := range reportRemovals(f, f.NewRevokeSubject("alcie@example.com"), f.NewSuspension("Alcie@example.com")) {
+		testutil.RequireEqual(t, "matched", report.Matched, false)
+		testutil.RequireEqual(t, "the description starts with the mismatch", strings.HasPrefix(report.Description, "matched nothing"), true)
+	}
+	f.ExpectCheck("alice@example.com", "docs/a", pb.Reason_ALLOWED)
+	report := reportRemovals(f, f.NewSuspension("Alice@example.com"))[0]
+	testutil.RequireEqual(t, "grant count of a suspension in another letter case", report.GrantCount, 1)
 }

@@ -109,3 +109,17 @@ func TestRetryOfAUsersSuspensionKeepsItsReportAfterAReinstatement(t *testing.T) 
 	f.RunWrite("admin", `reinstate_subject {subject: "alice"}`)
 	testutil.RequireEqual(t, "retried report", reportRemovals(f, suspension)[0].String(), original.String())
 }
+
+func TestRetryKeepsItsCountsIfAGrantExpiredDuringAClockOutage(t *testing.T) {
+	for _, outage := range []time.Duration{4 * time.Minute, 29 * time.Minute, 2 * time.Hour} {
+		f := statetest.NewFixture(t)
+		for _, subject := range []string{"alice", "bob"} {
+			f.IssueGrant(subject, time.Minute)
+			f.IssueGrant(subject, outage+time.Minute)
+		}
+		f.Now, f.ClockFailure = f.Now.Add(outage), apierror.ClockEvidenceMissing
+		writes := []*pb.Write{f.NewRevokeSubject("alice"), f.NewSuspension("bob")}
+		requireEqualRetries(f, 59, writes...)
+		testutil.RequireEqual(t, "grant count", reportRemovals(f, writes...)[0].GrantCount, 1)
+	}
+}

@@ -1,6 +1,8 @@
 package tables
 
 import (
+	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"maps"
@@ -9,14 +11,16 @@ import (
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/state/entity"
 	"polaris.example/grantd/internal/state/keyspace"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/wire"
 )
 
-// The path of a grant is fixed at its creation. A dependency is a later one on a group or a membership, whose removal
-// revokes the grant explicitly. Dependencies are stored in 256 shards, and each change of a shard drops its expired ones.
+// The path of a grant is fixed at its creation. A dependency ties it to a group or a membership in a way that can change.
+// The removal of that target revokes the grant explicitly, unless its request has a replaceable path and another one remains.
+// Dependencies are stored in 256 shards, and each change of a shard drops its expired ones.
 
-// maxShardLength bounds the revocations that derive from one removal.
-const maxShardLength = 8192
+// MaxShardLength bounds the revocations that derive from one removal.
+const MaxShardLength = 8192
 
 // DependencyTarget is a group or, unless Member is empty, the direct memberships of a subject or a group's key in it.
 type DependencyTarget struct{ Group, Member string }
@@ -42,8 +46,8 @@ func (v *View) getDependencies(shard byte) (_ *wire.StoredDependencies, isPruned
 // DependencyShards has changed shards that are not stored yet.
 type DependencyShards map[byte]*wire.StoredDependencies
 
-// AddDependencies makes the active request q depend, in shards, on each membership and group of path. It fails if a shard is full.
-func (v *View) AddDependencies(shards DependencyShards, q entity.Request, path model.Path) (isAdded bool) {
+// loadTargets returns the hashes of each membership and group of path, and adds their stored shards to shards.
+func (v *View) loadTargets(shards DependencyShards, path model.Path) (hashes []uint64) {
 	for _, id := range path.Memberships {
 		membership, _ := v.Grants.FindMembership(id)
 		for _, target := range []DependencyTarget{{membership.MemberOf, ""}, {membership.MemberOf, membership.Subject}} {
@@ -51,14 +55,28 @@ func (v *View) AddDependencies(shards DependencyShards, q entity.Request, path m
 			if shards[byte(hash)] == nil {
 				shards[byte(hash)], _ = v.getDependencies(byte(hash))
 			}
-			stored := shards[byte(hash)]
-			if len(stored.Dependencies) >= maxShardLength {
-				return false
-			}
-			stored.Dependencies = append(stored.Dependencies, &wire.StoredDependencies_Dependency{
-				TargetHash: hash, GrantKey: q.ParseGrantID().AppendKey(nil), ExpiresAtUnixNanos: int64(model.TimeFromProto(q.ExpiresAt)),
-			})
+			hashes = append(hashes, hash)
 		}
+	}
+	return hashes
+}
+
+// CanAddDependencies reports whether every shard stays within maxLength after AddDependencies with path.
+func (v *View) CanAddDependencies(shards DependencyShards, path model.Path, maxLength int) bool {
+	hashes := v.loadTargets(shards, path)
+	return !slices.ContainsFunc(hashes, func(hash uint64) bool { return len(shards[byte(hash)].Dependencies)+len(hashes) > maxLength })
+}
+
+// AddDependencies makes the active request q depend, in shards, on each membership and group of path. It fails if a shard is full.
+func (v *View) AddDependencies(shards DependencyShards, q entity.Request, path model.Path) (isAdded bool) {
+	for _, hash := range v.loadTargets(shards, path) {
+		stored := shards[byte(hash)]
+		if len(stored.Dependencies) >= MaxShardLength {
+			return false
+		}
+		stored.Dependencies = append(stored.Dependencies, &wire.StoredDependencies_Dependency{
+			TargetHash: hash, GrantKey: q.ParseGrantID().AppendKey(nil), ExpiresAtUnixNanos: int64(model.TimeFromProto(q.ExpiresAt)),
+		})
 	}
 	return true
 }
@@ -66,12 +84,28 @@ func (v *View) AddDependencies(shards DependencyShards, q entity.Request, path m
 // PutDependencies stores shards.
 func (t *Transaction) PutDependencies(shards DependencyShards) {
 	for _, shard := range slices.Sorted(maps.Keys(shards)) {
+		if t.HasRule(migration.AccessEndsWithLastPath) {
+			dropDuplicates(shards[shard])
+		}
 		if len(shards[shard].Dependencies) == 0 {
 			t.deleteValue(newDependenciesKey(shard))
 		} else {
 			t.putValue(newDependenciesKey(shard), shards[shard])
 		}
 	}
+}
+
+// dropDuplicates keeps, of the dependencies of one grant on one target, the one that expires last.
+func dropDuplicates(stored *wire.StoredDependencies) {
+	compareKeys := func(a, b *wire.StoredDependencies_Dependency) int {
+		return cmp.Or(cmp.Compare(a.TargetHash, b.TargetHash), bytes.Compare(a.GrantKey, b.GrantKey))
+	}
+	slices.SortFunc(stored.Dependencies, func(a, b *wire.StoredDependencies_Dependency) int {
+		return cmp.Or(compareKeys(a, b), cmp.Compare(b.ExpiresAtUnixNanos, a.ExpiresAtUnixNanos))
+	})
+	stored.Dependencies = slices.CompactFunc(stored.Dependencies, func(a, b *wire.StoredDependencies_Dependency) bool {
+		return compareKeys(a, b) == 0
+	})
 }
 
 // RemoveDependencies deletes those on target, and returns the IDs of their grants.

@@ -24,6 +24,16 @@ const (
 // MaxShapeCountPerIssuer keeps one delegator or scoped issuer from using up the shapes of another subject.
 const MaxShapeCountPerIssuer = 16
 
+// Checks probe an ended shape, whose grants are all revoked or expired, until the purge an hour later.
+// So only this many are exempt from the limit of a grantee, and from that of one issuer.
+const (
+	MaxEndedShapeCount          = 256
+	MaxEndedShapeCountPerIssuer = 2 * MaxShapeCountPerIssuer
+)
+
+// maxRecordedGrantCount bounds the IDs that one shape stores. A shape with more live grants counts until the purge of the last.
+const maxRecordedGrantCount = 16
+
 func newShapesKey(l keyspace.Listing) []byte { return append([]byte{keyspace.PrefixShapes}, l[1:]...) }
 
 // getShapes returns the shapes that a grantee's retained grants may have.
@@ -55,7 +65,8 @@ func (t GrantTable) CheckShape(grantee string, pattern model.Pattern, maxCount i
 		return nil
 	}
 	stored := t.getShapes(keyspace.NewListing(keyspace.ListingOfShapes, grantee))
-	if len(stored.Shapes)-t.countExemptShapes(stored) < maxCount || findOrAddShape(stored, pattern).Bucket != 0 {
+	if len(stored.Shapes) < maxCount || len(stored.Shapes)-t.countExemptShapes(stored) < maxCount ||
+		findOrAddShape(stored, pattern).Bucket != 0 {
 		return nil
 	}
 	return apierror.NewForField(apierror.LimitExceeded, "resource",
@@ -63,14 +74,50 @@ func (t GrantTable) CheckShape(grantee string, pattern model.Pattern, maxCount i
 		model.Quote(pattern.Text), entity.QuoteGrantee(grantee), maxCount)
 }
 
-// countExemptShapes counts, up to MaxDelegatedShapeCount, the shapes of suspended issuers. Checks probe them until the purge.
+// countExemptShapes counts, up to MaxDelegatedShapeCount, the shapes of suspended issuers, and adds the other ended ones.
 func (t GrantTable) countExemptShapes(stored *wire.StoredShapes) (count int) {
 	for _, shape := range stored.Shapes {
 		if t.view.HasRule(migration.SuspendedShapesAreExempt) && t.view.Summary.Access.IsSuspendedInAnyCase(shape.Issuer) {
 			count++
 		}
 	}
-	return min(count, MaxDelegatedShapeCount)
+	hasActiveIssuer := func(shape *wire.StoredShapes_Shape) bool {
+		return !t.view.Summary.Access.IsSuspendedInAnyCase(shape.Issuer)
+	}
+	return min(count, MaxDelegatedShapeCount) + min(t.countEndedShapes(stored, hasActiveIssuer), MaxEndedShapeCount)
+}
+
+// countEndedShapes counts the shapes that isIncluded accepts and that are known to have no live grant.
+func (t GrantTable) countEndedShapes(stored *wire.StoredShapes, isIncluded func(*wire.StoredShapes_Shape) bool) (count int) {
+	for _, shape := range stored.Shapes {
+		if len(shape.GrantKeys) > 0 && isIncluded(shape) && !slices.ContainsFunc(shape.GrantKeys, t.isLiveKey) {
+			count++
+		}
+	}
+	return count
+}
+
+// isLiveKey reports whether the grant with the ID in key is neither revoked nor expired.
+func (t GrantTable) isLiveKey(key []byte) bool {
+	id := model.IDFromKey(key)
+	if t.GetRevokedIndex(id) != 0 {
+		return false
+	}
+	g, exists := t.FindGrant(id)
+	return exists && g.GetValidity().ExpiresAt > t.view.Summary.Floor
+}
+
+// recordGrantKey adds id to the grants of shape, unless an earlier one is not recorded.
+func (t GrantTable) recordGrantKey(shape *wire.StoredShapes_Shape, id model.ID) {
+	if shape.Bucket != 0 && len(shape.GrantKeys) == 0 {
+		return
+	}
+	if len(shape.GrantKeys) == maxRecordedGrantCount {
+		shape.GrantKeys = slices.DeleteFunc(shape.GrantKeys, func(key []byte) bool { return !t.isLiveKey(key) })
+	}
+	if shape.GrantKeys = append(shape.GrantKeys, id.AppendKey(nil)); len(shape.GrantKeys) > maxRecordedGrantCount {
+		shape.GrantKeys = nil
+	}
 }
 
 // CheckIssuerShape refuses a pattern whose shape is new to a grantee that has MaxShapeCountPerIssuer from the caller. An admin is exempt.
@@ -83,6 +130,10 @@ func (t GrantTable) CheckIssuerShape(caller *wire.Caller, grantee string, patter
 		if shape.Issuer == caller.GetSubject() {
 			shapeCount++
 		}
+	}
+	if shapeCount >= MaxShapeCountPerIssuer {
+		isOwn := func(shape *wire.StoredShapes_Shape) bool { return shape.Issuer == caller.GetSubject() }
+		shapeCount -= min(t.countEndedShapes(stored, isOwn), MaxEndedShapeCountPerIssuer)
 	}
 	if shapeCount < MaxShapeCountPerIssuer || findOrAddShape(stored, pattern).Bucket != 0 {
 		return nil
@@ -106,6 +157,9 @@ func (t *Transaction) recordShape(g entity.Grant, isNew bool) {
 		(shape.Bucket == 0 || shape.GrantCount > 0), shape.Bucket < g.Bucket
 	if isCounted {
 		shape.GrantCount++
+		if t.HasRule(migration.EndedShapesAreExempt) {
+			t.Grants.recordGrantKey(shape, g.ID)
+		}
 	}
 	if isLater {
 		shape.Bucket, shape.Issuer = g.Bucket, g.Issuer

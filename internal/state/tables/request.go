@@ -166,22 +166,6 @@ func newRequestQuotaKey(subject string) []byte {
 	return []byte(string(keyspace.PrefixRequestQuota) + subject)
 }
 
-// GetMembershipEnd returns when the requester leaves q.StoredGroup: 0 if it was removed, and MaxGrantTime without a group.
-func (t RequestTable) GetMembershipEnd(q entity.Request) model.Time {
-	if q.StoredGroup != "" && t.view.Groups.GetGroup(q.StoredGroup).DeletedIndex != 0 {
-		return 0
-	}
-	end := entity.MaxGrantTime
-	for _, key := range q.Stored.PathKeys {
-		membership, exists := t.view.Grants.FindMembership(entity.ParseOptionalID(key))
-		if !exists || t.view.Grants.GetRevokedIndex(membership.ID) != 0 {
-			return 0
-		}
-		end = min(end, membership.GetValidity().ExpiresAt)
-	}
-	return end
-}
-
 // FindRequestOfGrant returns the request that created or last extended g.
 func (t RequestTable) FindRequestOfGrant(g entity.Grant) (entity.Request, bool) {
 	if len(g.RequestKey) == 0 {

@@ -18,7 +18,10 @@ import (
 	"polaris.example/grantd/internal/wire"
 )
 
-const earlierRequestField = "earlier_request_id"
+const (
+	earlierRequestField = "earlier_request_id"
+	maxAccessField      = "max_access"
+)
 
 type requestAccessOperation struct{ *pb.RequestAccessRequest }
 
@@ -60,7 +63,42 @@ func (o requestAccessOperation) validateSource() *apierror.Error {
 }
 
 func (o requestAccessOperation) ValidateProposal() *apierror.Error {
-	return validation.ValidateScopeWildcards("", o)
+	if len(o.MaxAccess) > entity.MaxBundleSize {
+		return apierror.NewForField(apierror.LimitExceeded, maxAccessField,
+			"has %d elements, and the limit is %d", len(o.MaxAccess), entity.MaxBundleSize)
+	}
+	failure := validation.ValidateScopeWildcards("", o)
+	for _, part := range o.MaxAccess {
+		failure = cmp.Or(failure, model.ValidateResourcePattern(maxAccessField+".resource", part.GetResource()),
+			model.ValidateActions(maxAccessField+".actions", part.GetActions()))
+	}
+	return failure
+}
+
+func (o requestAccessOperation) FindFormat5Feature() string {
+	if len(o.MaxAccess) > 0 {
+		return maxAccessField
+	}
+	return ""
+}
+
+// checkMaxAccess refuses a request whose defaults come to more than its caller has seen.
+func (o requestAccessOperation) checkMaxAccess(e *execution.Context, q entity.Request) *apierror.Error {
+	if len(o.MaxAccess) == 0 || !e.HasRule(migration.MaxAccessIsEnforced) {
+		return nil
+	}
+	var limits []*pb.ResourceAccess
+	for _, part := range o.MaxAccess {
+		limits = append(limits, entity.NewPart(model.NewPattern(part.GetResource()), model.CanonicalizeActions(part.GetActions())))
+	}
+	for _, part := range q.ListParts() {
+		if checkWithinParts(part, limits) != nil {
+			return apierror.NewForField(apierror.FailedPrecondition, maxAccessField,
+				"entitlement %q now covers more: %q on %s; read it again, and repeat the request if that is intended",
+				q.EntitlementName, part.Actions, model.Quote(part.Resource))
+		}
+	}
+	return nil
 }
 
 func (o requestAccessOperation) FindFormat2Feature() string {
@@ -90,8 +128,8 @@ func (o requestAccessOperation) ExecuteWrite(e *execution.Context) *apierror.Err
 		return apierror.NewInvalid("resource", "is required with actions, because entitlement %q has %d resources", source.Name, len(allowed))
 	}
 	q := o.newRequest(e, source, earlier, o.selectParts(e, allowed, earlier))
-	q.StoredGroup = requester.Group
-	q.Stored.PathKeys = encodeIDs(requester.Path.Memberships)
+	tables.SetEligibility(q, requester)
+	q.Stored.HasReplaceablePath = hasSeveralPaths(e, q, source)
 	e.DescribeBundle(q.ToChange(), q)
 	if o.Extend {
 		refusal = linkExtension(e, q, earlier, source)
@@ -101,7 +139,7 @@ func (o requestAccessOperation) ExecuteWrite(e *execution.Context) *apierror.Err
 	quota, quotaRefusal := takeRequestTokens(e, q)
 	if refusal = cmp.Or(
 		checkEntitlementActive(e, source, source.RequiredApprovals == 0),
-		checkWithinEntitlement(e, q, source, allowed), refusal, quotaRefusal,
+		checkWithinEntitlement(e, q, source, allowed), o.checkMaxAccess(e, q), refusal, quotaRefusal,
 		checkApproversExist(e, source.Entitlement),
 	); refusal != nil {
 		return refusal

@@ -8,6 +8,7 @@ import (
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/state/entity"
 	"polaris.example/grantd/internal/state/execution"
+	"polaris.example/grantd/internal/state/keyspace"
 	"polaris.example/grantd/internal/state/migration"
 )
 
@@ -19,7 +20,7 @@ func linkExtension(e *execution.Context, q, extended entity.Request, source enti
 	isEligibleAsBefore := q.StoredGroup == "" || slices.Contains(source.Requesters.StoredGroups, extended.StoredGroup)
 	q.ExtendedRequestId = extended.RequestId
 	q.StoredGroup = extended.StoredGroup
-	q.Stored.PathKeys = extended.Stored.PathKeys
+	q.Stored.PathKeys, q.Stored.HasReplaceablePath = extended.Stored.PathKeys, extended.Stored.HasReplaceablePath
 	switch end := model.TimeFromProto(extended.ExpiresAt); {
 	case extended.State != pb.AccessRequest_ACTIVE:
 		return newRefusal("request %s is %s, expected ACTIVE", extended.RequestId, extended.State)
@@ -53,6 +54,7 @@ func extendGrants(e *execution.Context, q, extended entity.Request, expiresAt mo
 	extended.State, extended.ExtensionRequestId = pb.AccessRequest_EXTENDED, q.RequestId
 	extended.Stored.IsRetainedWithGrant = e.HasRule(migration.ExtendedRequestsAreRetained)
 	e.PutRequest(extended)
+	requeueEarlierRequests(e, q, extended, keyspace.Bucket(grants[0].Bucket))
 	grants[0].FillChange(e.Change, pb.Change_GRANT_RENEWED)
 	return grants
 }

@@ -8,16 +8,10 @@ import (
 	"polaris.example/grantd/internal/state/entity"
 	"polaris.example/grantd/internal/state/execution"
 	"polaris.example/grantd/internal/state/migration"
+	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/state/writes/grants"
 	"polaris.example/grantd/internal/wire"
 )
-
-func encodeIDs(ids []model.ID) (keys [][]byte) {
-	for _, id := range ids {
-		keys = append(keys, id.AppendKey(nil))
-	}
-	return keys
-}
 
 // listRemainingActions returns the actions of the pending request q that neither it nor the grant that it extends has lost through a set.
 func listRemainingActions(e *execution.Context, q entity.Request, source entity.Entitlement) []string {
@@ -33,11 +27,35 @@ func listRemainingActions(e *execution.Context, q entity.Request, source entity.
 	})
 }
 
+// maxReplaceableShardLength bounds the requests for which one removal searches another path. Further ones get a fixed path.
+const maxReplaceableShardLength = 1024
+
+func hasSeveralPaths(e *execution.Context, q entity.Request, source entity.Entitlement) bool {
+	if q.StoredGroup == "" || !e.HasRule(migration.AccessEndsWithLastPath) {
+		return false
+	}
+	isDeleted := func(group string) bool { return e.Groups.GetGroup(group).DeletedIndex != 0 }
+	snapshot := e.Graph.OpenSnapshot(e.Summary.GetHorizon(), e.Interval)
+	defer snapshot.Close()
+	return snapshot.HasSeveralPaths(q.Requester, slices.DeleteFunc(slices.Clone(source.Requesters.StoredGroups), isDeleted))
+}
+
 // grantRequest creates or extends the grants of q.
 func grantRequest(e *execution.Context, q entity.Request, source entity.Entitlement) {
-	expiresAt := min(e.Summary.Floor.Add(q.Ttl.AsDuration()), e.Requests.GetMembershipEnd(q))
+	eligibility := e.Requests.GetEligibility(q)
+	expiresAt := min(e.Summary.Floor.Add(q.Ttl.AsDuration()), eligibility.Path.ExpiresAt)
+	extended, isExtension := e.Requests.FindExtendedRequest(q)
+	dependencies := tables.DependencyShards{}
+	if q.Stored.HasReplaceablePath {
+		tables.SetEligibility(q, eligibility)
+		if !isExtension {
+			q.Stored.HasReplaceablePath = e.CanAddDependencies(dependencies, eligibility.Path, maxReplaceableShardLength)
+		} else if !e.CanAddDependencies(dependencies, eligibility.Path, tables.MaxShardLength) {
+			expiresAt, eligibility = model.TimeFromProto(extended.ExpiresAt), tables.Eligibility{} // Its present dependencies end then.
+		}
+	}
 	var grants []entity.Grant
-	if extended, isExtension := e.Requests.FindExtendedRequest(q); isExtension {
+	if isExtension {
 		grants = extendGrants(e, q, extended, expiresAt)
 	} else {
 		grants = createGrants(e, q, source, expiresAt)
@@ -48,14 +66,18 @@ func grantRequest(e *execution.Context, q entity.Request, source entity.Entitlem
 	for position, part := range q.AdditionalResources {
 		part.GrantId = grants[1+position].ID.String()
 	}
+	if q.Stored.HasReplaceablePath {
+		e.AddDependencies(dependencies, q, eligibility.Path)
+		e.PutDependencies(dependencies)
+	}
 	e.Outcome.Result = &pb.WriteResult{Grant: grants[0].ToProto(0)}
 }
 
 // createGrants creates one grant for each part of q. They cannot be delegated, and their issuer is the caller.
 func createGrants(e *execution.Context, q entity.Request, source entity.Entitlement, expiresAt model.Time) (grants []entity.Grant) {
-	pathKeys := slices.Clip(q.Stored.PathKeys)
-	if q.StoredGroup != "" {
-		pathKeys = append(pathKeys, findOrAddGroupRoot(e, q.StoredGroup).AppendKey(nil))
+	var pathKeys [][]byte
+	if q.StoredGroup != "" && !q.Stored.HasReplaceablePath {
+		pathKeys = append(slices.Clip(q.Stored.PathKeys), findOrAddGroupRoot(e, q.StoredGroup).AppendKey(nil))
 	}
 	for _, part := range q.ListParts() {
 		if len(grants) > 0 {

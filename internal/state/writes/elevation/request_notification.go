@@ -1,6 +1,8 @@
 package elevation
 
 import (
+	"slices"
+
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
@@ -62,4 +64,22 @@ func requeueExtendedRequest(e *execution.Context, q entity.Request) {
 			e.RequeueNotification(extended, latest.GetBucket())
 		}
 	}
+}
+
+// maxRequeuedRequestCount bounds the work of an extension. Older messages are requeued by requeueExtendedRequest.
+const maxRequeuedRequestCount = 16
+
+// requeueEarlierRequests keeps the undelivered break-glass messages of the access that q extends queued until bucket is reclaimed.
+func requeueEarlierRequests(e *execution.Context, q, extended entity.Request, bucket keyspace.Bucket) {
+	if !e.HasRule(migration.ExtensionsRequeueNotifications) {
+		return
+	}
+	var keys [][]byte
+	for _, key := range append(slices.Clip(extended.Stored.UnnotifiedRequestKeys), extended.ID.AppendKey(nil)) {
+		if earlier, exists := e.Requests.FindRequest(model.IDFromKey(key)); exists && earlier.BreakGlass && earlier.NotifiedAt == nil {
+			e.RequeueNotification(earlier, bucket)
+			keys = append(keys, key)
+		}
+	}
+	q.Stored.UnnotifiedRequestKeys = keys[max(0, len(keys)-maxRequeuedRequestCount):]
 }

@@ -6,8 +6,10 @@ import (
 	"testing"
 	"time"
 
+	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/state/keyspace"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/statetest"
 )
 
@@ -39,5 +41,28 @@ func TestExtendedBreakGlassRequestsAreEachDeliveredOnce(t *testing.T) {
 		testutil.RequireEqual(t, "delivered requests", strings.Join(delivered, " "), strings.Join(expected, " "))
 		f.SkipDays(3)
 		testutil.RequireEqual(t, "request key count", f.CountKeys(keyspace.PrefixRequest), 0)
+	}
+}
+
+func TestBreakGlassMessageOutlastsExtensionsWithoutBreakGlass(t *testing.T) {
+	for format, expectedCount := range map[migration.Format]int{migration.Format4: 0, migration.Format5: 1} {
+		f := statetest.NewFixtureOfFormat(t, format)
+		entitlement := f.RunWrite("admin", `create_entitlement {entitlement {name: "db" requesters {subjects: "ann"} resource: "db"
+			actions: "read" break_glass: true max_ttl {seconds: 86400}}}`).Entitlement
+		last := f.RunWrite("ann", `request_access {entitlement: "db" justification: "x" ttl {seconds: 900}}`).Request
+		f.ExpectWrite("admin", f.NewUpdate(entitlement, func(updated *pb.Entitlement) { updated.BreakGlass = false }), statetest.Succeeded)
+		for _, hourCount := range []int{5, 20} {
+			last = f.RunWrite(
+				"ann",
+				`request_access {earlier_request_id: %q extend: true ttl {seconds: %d}}`,
+				last.RequestId,
+				hourCount*3600,
+			).Request
+			f.AdvanceTime(time.Duration(hourCount-1) * time.Hour)
+			f.ExpectCheck("ann", "db", pb.Reason_ALLOWED)
+			due, err := f.NewReader().ListUnnotifiedRequests(10, func(string) bool { return true })
+			testutil.RequireNoError(t, err)
+			testutil.RequireEqual(t, "count of due messages", len(due), expectedCount)
+		}
 	}
 }

@@ -127,7 +127,7 @@ func (o approveRequestOperation) ExecuteWrite(e *execution.Context) *apierror.Er
 	if e.HasRule(migration.VoidApprovalsStayVoid) {
 		q.Stored.Approvals = append(q.Stored.Approvals, &wire.StoredApproval{
 			Subject: approval.Subject, ReinstatementCount: e.GetReinstatementCount(approval.Subject),
-			PathKeys: encodeIDs(approver.Path.Memberships), Sequence: e.NewGrantID().GetSequence(),
+			PathKeys: entity.EncodeIDs(approver.Path.Memberships), Sequence: e.NewGrantID().GetSequence(),
 		})
 	}
 	recordIssuers(e, q)

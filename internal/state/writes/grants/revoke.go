@@ -63,18 +63,35 @@ func RevokeGrant(e *execution.Context, target entity.Grant) {
 	}
 }
 
-// RevokeDependents accompanies the removal of target, and ends the access that an entitlement's update kept because of it.
+// RevokeDependents accompanies the removal of target, and ends the requested access that depends on it and has no other path.
 // It can use up the positions of the log entry, so the write must not take an ID after it.
 func RevokeDependents(e *execution.Context, target tables.DependencyTarget) {
 	if !e.HasRule(migration.KeptAccessEndsWithMembership) {
 		return
 	}
+	shards := tables.DependencyShards{}
 	for _, id := range e.RemoveDependencies(target) {
-		if dependent, exists := e.Grants.FindGrant(id); exists && e.Grants.GetRevokedIndex(id) == 0 {
+		if dependent, exists := e.Grants.FindGrant(id); exists && e.Grants.GetRevokedIndex(id) == 0 && !replacePath(e, shards, dependent) {
 			request := &pb.RevokeRequest{GrantId: id.String(), Reason: "no longer in the group that made it a requester of the entitlement"}
 			e.RecordDerivedWrite(&pb.Write{Operation: &pb.Write_Revoke{Revoke: request}}, func() { RevokeGrant(e, dependent) })
 		}
 	}
+	e.PutDependencies(shards)
+}
+
+// replacePath moves the request of dependent to a remaining path, if it has a replaceable one.
+func replacePath(e *execution.Context, shards tables.DependencyShards, dependent entity.Grant) (isReplaced bool) {
+	q, exists := e.Requests.FindRequestOfGrant(dependent)
+	if !exists || !q.Stored.HasReplaceablePath {
+		return false
+	}
+	present, _ := e.Requests.FindPresentPath(q)
+	if present.Path.ExpiresAt < dependent.GetValidity().ExpiresAt || !e.AddDependencies(shards, q, present.Path) {
+		return false
+	}
+	tables.SetEligibility(q, present)
+	e.PutRequest(q)
+	return true
 }
 
 type revokeSubjectOperation struct{ *pb.RevokeSubjectRequest }
@@ -108,6 +125,9 @@ func RevokeSubject(e *execution.Context, subject string) {
 	revocation := e.NewRevocation()
 	if e.HasRule(migration.RevocationsIdentifyWrite) {
 		revocation.OperationId = e.OperationID[:]
+	}
+	if e.HasRule(migration.RevocationsRecordClockOutage) {
+		revocation.LacksClock = e.ClockFailure != nil
 	}
 	e.RevokeGrantee(subject, e.NewGrantID(), revocation)
 }

@@ -4,9 +4,11 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/statetest"
 	"polaris.example/grantd/internal/state/tables"
 )
@@ -52,5 +54,30 @@ func TestSuspensionFreesALimitedNumberOfShapesAtOnce(t *testing.T) {
 		f.ExpectCheck("bob", "any/logs", pb.Reason_ALLOWED)
 		f.FinishPurge()
 		f.ExpectWrite("alice", newDelegation(), statetest.Succeeded)
+	}
+}
+
+func TestShapesOfEndedGrantsAreFreeAtOnce(t *testing.T) {
+	f, newDelegation := newRevokedShapesFixture(t, tables.MaxDelegatedShapeCount, (*statetest.Fixture).NewRevokeSubject)
+	f.ExpectWrite("alice", newDelegation(), statetest.Succeeded)
+}
+
+func TestOneDelegatorHasABoundedNumberOfEndedShapes(t *testing.T) {
+	for format, endedCount := range map[migration.Format]int{migration.Format4: 0, migration.Format5: tables.MaxEndedShapeCountPerIssuer} {
+		f := statetest.NewFixtureOfFormat(t, format)
+		parent := f.IssueGrant("alice", statetest.LastingTTL)
+		newDelegation := func(index int) *pb.Write {
+			return f.ParseWrite(`delegate {parent_grant_id: %q subject: "bob" resource: "docs/%s" actions: "read" ttl {seconds: 5}}`,
+				parent.GrantId, strings.NewReplacer("0", "x/", "1", "*/").Replace(fmt.Sprintf("%06b*", index)))
+		}
+		maxCount := tables.MaxShapeCountPerIssuer + endedCount
+		for index := range maxCount {
+			if delegated := f.ExpectWrite("alice", newDelegation(index), statetest.Succeeded).Grant; index%2 == 0 {
+				f.ExpectWrite("alice", f.NewRevoke(delegated), statetest.Succeeded)
+			} else {
+				f.AdvanceTime(6 * time.Second)
+			}
+		}
+		f.ExpectWrite("alice", newDelegation(maxCount), apierror.LimitExceeded)
 	}
 }

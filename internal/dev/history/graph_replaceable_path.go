@@ -1,0 +1,108 @@
+package history
+
+import (
+	"slices"
+
+	pb "polaris.example/grantd/api/grantdv1"
+)
+
+// hasReplaceablePath reports whether elevation may depend on no fixed memberships, because its requester had several paths.
+func (g *graph) hasReplaceablePath(elevation *link) bool {
+	return g.elevations.getRequest(elevation.creation).GetStoredGroup() != "" &&
+		len(elevation.creation.graphWrite.result.GetGrant().GetMembershipIds()) == 0
+}
+
+// resolveReplaceablePaths applies each write that can break a path to the elevations with a replaceable one. An elevation must
+// survive the write if a path to the entitlement's groups certainly lasts until its end, and must end if certainly no path remains.
+func (g *graph) resolveReplaceablePaths(deletionIndexes map[string]uint64) {
+	var removals []*operation
+	certainDeletionIndexes := map[string]uint64{}
+	for _, op := range g.writes {
+		write := op.graphWrite.request
+		if write.GetRemoveMember() != nil || write.GetDeleteGroup() != nil || write.GetUpdateEntitlement() != nil {
+			removals = append(removals, op)
+		}
+		if write.GetDeleteGroup() != nil && op.outcome == succeeded {
+			certainDeletionIndexes[write.GetDeleteGroup().Group] = op.effect.last
+		}
+	}
+	for entitlementID, definitions := range g.elevations.definitions {
+		alwaysListed, everListed := listRequesterGroups(definitions)
+		for _, elevation := range g.elevations.grants[entitlementID] {
+			if !g.hasReplaceablePath(elevation) {
+				continue
+			}
+			for _, op := range removals {
+				mustList, mayList := alwaysListed, everListed
+				if update := op.graphWrite.request.GetUpdateEntitlement().GetEntitlement(); update.GetEntitlementId() == entitlementID {
+					mustList, mayList = update.GetRequesters().GetStoredGroups(), update.GetRequesters().GetStoredGroups()
+					if slices.Contains(update.GetRequesters().GetSubjects(), elevation.grantee.subject) {
+						continue
+					}
+				} else if update != nil {
+					continue
+				}
+				mayList = slices.DeleteFunc(slices.Clone(mayList), func(group string) bool {
+					index, isDeleted := certainDeletionIndexes[group]
+					return isDeleted && index <= op.effect.last
+				})
+				if mayBreakPath(op, elevation) {
+					if mustRemain, _ := g.findMembershipBounds(op, elevation, mustList, deletionIndexes); !mustRemain {
+						g.addPathRemoval(op, elevation, mayList)
+					}
+				}
+			}
+		}
+	}
+}
+
+// listRequesterGroups returns the stored groups that all definitions of one entitlement name, and those that any names.
+func listRequesterGroups(definitions []*operation) (alwaysListed, everListed []string) {
+	for _, definition := range definitions {
+		everListed = append(everListed, getDefinition(definition).GetRequesters().GetStoredGroups()...)
+	}
+	slices.Sort(everListed)
+	everListed = slices.Compact(everListed)
+	return slices.DeleteFunc(slices.Clone(everListed), func(group string) bool {
+		return slices.ContainsFunc(definitions, func(definition *operation) bool {
+			return !slices.Contains(getDefinition(definition).GetRequesters().GetStoredGroups(), group)
+		})
+	}), everListed
+}
+
+// mayBreakPath is false for a write that certainly precedes the creation of elevation, or follows its expiry.
+func mayBreakPath(op *operation, elevation *link) bool {
+	if op.effect.last < elevation.creation.effect.first {
+		return false
+	}
+	for _, end := range elevation.ends {
+		if op.outcome != succeeded || end.write.outcome != succeeded || end.expiresAt > toTime(op.graphWrite.result.GetTimeFloor()) {
+			return true
+		}
+	}
+	return false
+}
+
+// addPathRemoval records that op may end elevation, and that it does if no path to groups can remain after it.
+func (g *graph) addPathRemoval(op *operation, elevation *link, groups []string) {
+	certainIndex := elevation.revoked.last
+	elevation.addRemoval(op)
+	index, floor := op.effect.last, toTime(op.graphWrite.result.GetTimeFloor())
+	upper := graphBound{graph: g, index: index, lastIndex: index, earliest: floor, latest: floor}
+	isListed := func(reached grantee) bool { return slices.Contains(groups, reached.group) }
+	if op.outcome != succeeded || op.effect.first <= elevation.creation.effect.last ||
+		slices.ContainsFunc(g.appendGroups([]grantee{elevation.grantee}, upper.isValid), isListed) {
+		elevation.revoked.last = certainIndex
+	}
+}
+
+// mayHavePathUntilExpiry takes an acknowledged write that granted request.
+func (g *graph) mayHavePathUntilExpiry(op *operation, request *pb.AccessRequest) bool {
+	result, index := op.graphWrite.result, op.effect.last
+	_, groups := listRequesterGroups(g.elevations.definitions[request.EntitlementId])
+	upper := graphBound{
+		graph: g, index: index - 1, lastIndex: index, earliest: toTime(result.GetTimeFloor()), latest: toTime(result.Grant.ExpiresAt) - 1,
+	}
+	return slices.ContainsFunc(g.appendGroups([]grantee{{subject: request.Requester}}, upper.isValid),
+		func(reached grantee) bool { return slices.Contains(groups, reached.group) })
+}

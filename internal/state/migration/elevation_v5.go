@@ -1,0 +1,15 @@
+package migration
+
+var (
+	// MaxAccessIsEnforced refuses an access request that comes to more than its max_access.
+	MaxAccessIsEnforced = newRule(Format5, "MaxAccessIsEnforced")
+	// ExtensionsRequeueNotifications keeps the undelivered webhook message of break-glass access queued when any request extends it.
+	ExtensionsRequeueNotifications = newRule(Format5, "ExtensionsRequeueNotifications")
+	// AccessEndsWithLastPath applies to a requester that belongs to an entitlement's stored groups
+	// along several paths of memberships. Its access ends with the last of them, and not with the longest.
+	AccessEndsWithLastPath = newRule(Format5, "AccessEndsWithLastPath")
+	// RevocationsRecordClockOutage stores whether the revocation of a subject ran without a clock, for the counts in its result.
+	RevocationsRecordClockOutage = newRule(Format5, "RevocationsRecordClockOutage")
+	// EndedShapesAreExempt excludes a shape from the limits of its grantee as soon as all its grants are revoked or expired.
+	EndedShapesAreExempt = newRule(Format5, "EndedShapesAreExempt")
+)

@@ -1,0 +1,46 @@
+# What a request asks for, and when its access ends
+
+Each case below had a failing test on version 0.4.0, except the widened bundle, which was found by reading.
+
+## Empty actions over gRPC
+
+Protobuf encodes an empty list like an omitted one, which asked for the whole entitlement. Plain gRPC callers must now set `all_actions`. JSON and the Go SDK can tell the two apart, so their programs do not change.
+
+| Option for the SDK | Problem |
+|---|---|
+| Send `all_actions`, and store it | A node of version 0.4.0 copies the unknown field into the audit chain, and its JSON export would omit it. |
+| Send it, and let the server clear it | A retry that reaches an old node and a new one has two request hashes. |
+| Send a header, and let the server clear the field of other callers | Chosen. The logged request is the same through every interface and version. |
+
+The rule starts with format 5, so that clients of version 0.4.0 work during the rolling upgrade.
+
+## A bundle that grows during its request
+
+The console and `requests repeat` compared the entitlement with what the user had seen, and then wrote. An expected revision would miss an action set that grows, and refuse harmless updates.
+`max_access` lists the parts instead, and apply compares them.
+
+## Several paths to a group
+
+A grant's path is fixed in the check index, so leaving one of two teams ended the access.
+
+| Option | Problem |
+|---|---|
+| Alternatives in the check index | Not built. It changes every check's cascade, the agents' feed and the purge. |
+| Issue a new grant at the removal | A revoke of the old ID would report success while the access goes on. |
+| Explicit dependencies for every elevation | Removing one nested group would do unbounded work in a revocation. |
+| Explicit dependencies only for a requester with several paths, up to about 1,000 for each group | Chosen. A removal searches another path, or revokes by a derived write. |
+
+A requester with one path at its request still depends on that path. A remaining path must last as long as the grant, which cannot be shortened.
+A restore that lowers the floor shortens grants by their fixed path only, so it does not shorten these.
+
+The history checker assumed a fixed path. It now requires that such an elevation survives while a path certainly lasts, and ends when certainly none remains. A mutant covers each direction.
+
+## Ended shapes
+
+Evicting revoked grants from the check index early would change the counts that a retry reports. A shape instead stores up to 16 grant IDs, and stops counting when none is live.
+Checks still probe it until the purge, so the exemption is bounded: the worst case grows from 192 to 448 probes for one grantee. Scanning the grantee's grants at the limit would let any delegator repeat an unbounded scan.
+
+## Counts after a clock outage
+
+A revocation without a clock counted grants that had expired during the outage, and they were reclaimed before its retry window closed. Counting in apply would hold up a revocation, and
+retaining records for longer changes every reader. The count now omits the grants that had expired by the operation ID's time, which are exactly those that can vanish within the window.
