@@ -38,6 +38,7 @@ type execFlags struct {
 
 	connection             *connectionFlags
 	gracePeriod, killDelay durationValue
+	disablesTracing        bool
 }
 
 func newExecCommand() *cobra.Command {
@@ -66,6 +67,8 @@ func (f *execFlags) bindCommand(command *cobra.Command) *cobra.Command {
 	command.Flags().SortFlags = false
 	command.Flags().Var(&f.gracePeriod, "grace-period", "how long the command runs on while the cluster cannot decide; at least 1s")
 	command.Flags().Var(&f.killDelay, "kill-delay", "time between SIGTERM and SIGKILL")
+	command.Flags().BoolVar(&f.disablesTracing, "no-trace", false,
+		"do not trace the command, so that sudo and debuggers work; its descendants then survive if both grantd processes are killed")
 	f.connection = addConnectionFlags(command)
 	disableFileCompletion(command)
 	validateOperands := command.Args
@@ -115,7 +118,12 @@ func (f *execFlags) runSupervisor(
 		return 0, cmp.Or(context.Cause(parent), err)
 	}
 	defer cancel()
-	return self.RunCommand(ctx, arguments, func() time.Duration { return limitKillDelay(killDelay, context.Cause(ctx)) })
+	self.DisableTracing = f.disablesTracing
+	exitCode, err = self.RunCommand(ctx, arguments, func() time.Duration { return limitKillDelay(killDelay, context.Cause(ctx)) })
+	if errors.Is(err, supervisor.ErrTrace) {
+		err = fmt.Errorf("%w; if this host forbids ptrace or the command is set-user-ID, pass --no-trace", err)
+	}
+	return exitCode, err
 }
 
 // startSession connects to the cluster for one session.

@@ -88,6 +88,7 @@ func TestExecExitCodes(t *testing.T) {
 	f.startExec().requireExit(2, "a command is required")
 	startProgram(t, f.getExecArguments([]string{"--grace-period", "10ms"}, "true")...).requireExit(2, "below the minimum")
 	startProgram(t, f.getExecArguments([]string{"-h"}, "true")...).requireExit(2, "Usage")
+	startProgram(t, f.getExecArguments([]string{"--no-trace"}, "cat", "/proc/self/status")...).requireExit(0, "TracerPid:\t0\n")
 	withDescriptor := append([]string{"sh", "-c", `"$@" 3>&1`, "sh"}, f.getExecArguments(nil, "sh", "-c", "echo inherited >&3")...)
 	startProgram(t, withDescriptor...).requireExit(0, "inherited")
 }
@@ -129,6 +130,15 @@ func TestExecEndsTheProcessTree(t *testing.T) {
 			p, supervisorID := startDaemon(f)
 			harness.RequireNoError(f.t, syscall.Kill(supervisorID, syscall.SIGKILL))
 			p.requireExit(137, "")
+		},
+		"killed exec and supervisor": func(f *fixture) {
+			f.grantAccess(time.Hour)
+			p, supervisorID := startDaemon(f)
+			// The stop keeps exec from reacting between the two kills.
+			harness.RequireNoError(f.t, p.command.Process.Signal(syscall.SIGSTOP))
+			_, err := syscall.Wait4(p.command.Process.Pid, nil, syscall.WUNTRACED, nil)
+			harness.RequireNoError(f.t, errors.Join(err, syscall.Kill(supervisorID, syscall.SIGKILL), p.command.Process.Kill()))
+			p.requireExit(-1, "")
 		},
 		"stopped exec": func(f *fixture) {
 			grant := f.grantAccess(time.Hour)

@@ -13,12 +13,12 @@ import (
 // maxNewestCount bounds the IDs that killNewestDescendants tries.
 const maxNewestCount = 256
 
-// listDescendants returns the IDs of the descendants of this subreaper, parents before their children, without the subtrees of excludedIDs.
+// listDescendants returns the IDs of the descendants of this subreaper, parents before their children.
 //
 // Reading a parent costs many times as much as reading a session. A session other than this process's
 // has only descendants or none, so one process that is not a descendant rules out all of its session.
-func listDescendants(excludedIDs ...int) []int {
-	search := newDescendantSearch(excludedIDs)
+func listDescendants() []int {
+	search := newDescendantSearch()
 	ownSession, _ := unix.Getsid(0)
 	isUnrelatedSession := map[int]bool{}
 	processes, _ := procfs.AllProcs()
@@ -33,14 +33,14 @@ func listDescendants(excludedIDs ...int) []int {
 
 // killNewestDescendants kills each of the most recently created descendants as soon as it has found it. A process that keeps
 // replacing itself by its child is gone before a scan of /proc ends. This takes less time than one fork, which a pending SIGKILL aborts.
-func killNewestDescendants(excludedIDs []int) {
-	search := newDescendantSearch(excludedIDs)
+func killNewestDescendants() {
+	search := newDescendantSearch()
 	// The last field is the latest ID that the kernel has allocated in this PID namespace.
 	content, _ := os.ReadFile("/proc/loadavg")
 	lastID, _ := strconv.Atoi(string(bytes.TrimSpace(content[bytes.LastIndexByte(content, ' ')+1:])))
 	for id := lastID; id > max(0, lastID-maxNewestCount); id-- {
 		if errors.Is(unix.Tgkill(id, id, 0), unix.ESRCH) {
-			continue // /proc also resolves the ID of a thread, which excludedIDs lacks.
+			continue // /proc also resolves the ID of a thread.
 		}
 		// Its ancestors come first, or a shell would go on to its next command.
 		search.descendantIDs = nil
@@ -78,12 +78,8 @@ type descendantSearch struct {
 	descendantIDs []int
 }
 
-func newDescendantSearch(excludedIDs []int) descendantSearch {
-	search := descendantSearch{relations: map[int]relation{0: unrelated, os.Getpid(): descendant}}
-	for _, id := range excludedIDs {
-		search.relations[id] = unrelated
-	}
-	return search
+func newDescendantSearch() descendantSearch {
+	return descendantSearch{relations: map[int]relation{0: unrelated, os.Getpid(): descendant}}
 }
 
 func (s *descendantSearch) findRelation(id int) relation {

@@ -5,8 +5,6 @@ package supervisor
 import (
 	"os"
 	"testing"
-
-	"polaris.example/grantd/internal/base/testutil"
 )
 
 func TestDescendantThatProcHidesEndsWithTheContext(t *testing.T) {
@@ -17,5 +15,5 @@ func TestDescendantThatProcHidesEndsWithTheContext(t *testing.T) {
 	const wrapper = `exec unshare --mount --propagation private sh -ec 'mount -t proc -o hidepid=2 proc /proc; mount -t tmpfs tmpfs /mnt
 		install "$0" /mnt/test; install -m 111 /bin/sh /mnt/sh; exec setpriv --reuid 65534 --regid 65534 --clear-groups /mnt/test' "$0"`
 	const script = `/mnt/sh -c 'echo started; for i in $(seq 200); do sleep 0.1; done; echo survived' & wait`
-	testutil.RequireEqual(t, "output", runScript(t, wrapper, script, "started"), "started\n")
+	requireOutput(t, wrapper, script, "started", "started\n")
 }

@@ -4,6 +4,7 @@
 // relays signals. Its child, the supervisor, has a process group of its own, which neither the
 // terminal nor a kill of the job reaches, and starts the command in the parent's group. Both are
 // subreapers, so a daemon stays their descendant, and each kills the tree when the other exits.
+// The supervisor also traces the tree, so that the kernel kills it if both are killed at once.
 package supervisor
 
 import (
@@ -12,6 +13,7 @@ import (
 	"os"
 	"os/exec"
 	"os/signal"
+	"runtime"
 	"strconv"
 	"syscall"
 
@@ -64,6 +66,9 @@ func catchSignals() <-chan os.Signal {
 // RunParent runs this program again, with the same arguments, as the supervisor. It returns
 // the supervisor's exit code once no process of the command is left. The process must exit afterwards.
 func RunParent(mode Mode) (exitCode int, err error) {
+	if unix.Waitid(unix.P_ALL, 0, nil, unix.WEXITED|unix.WNOHANG|unix.WNOWAIT|unix.WALL, nil) == nil {
+		return runParentAsChild(mode)
+	}
 	if err := becomeSubreaper(); err != nil {
 		return 0, err
 	}
@@ -77,13 +82,11 @@ func RunParent(mode Mode) (exitCode int, err error) {
 	if _, err := unix.FcntlInt(reader.Fd(), unix.F_SETFD, 0); err != nil {
 		return 0, err
 	}
-	child := &exec.Cmd{
-		Path: "/proc/self/exe", Args: os.Args, Stdin: os.Stdin, Stdout: os.Stdout, Stderr: os.Stderr,
-		Env:         append(os.Environ(), groupVariable+"="+strconv.Itoa(unix.Getpgrp()), pipeVariable+"="+strconv.Itoa(int(reader.Fd()))),
-		SysProcAttr: &syscall.SysProcAttr{Setpgid: true},
-	}
-	signals, tty, inheritedIDs := catchSignals(), openTerminal(), listDescendants()
-	if err := errors.Join(child.Start(), reader.Close()); err != nil {
+	child := newOwnCommand(&syscall.SysProcAttr{Setpgid: true})
+	child.Env = append(os.Environ(), groupVariable+"="+strconv.Itoa(unix.Getpgrp()), pipeVariable+"="+strconv.Itoa(int(reader.Fd())))
+	signals, tty := catchSignals(), openTerminal()
+	tree, err := startTree(child, (*exec.Cmd).Start)
+	if err := errors.Join(err, reader.Close()); err != nil {
 		return 0, fmt.Errorf("start the supervisor: %w", err)
 	}
 	mode.releaseStreams()
@@ -96,11 +99,38 @@ func RunParent(mode Mode) (exitCode int, err error) {
 			_, _ = writer.Write([]byte{message})
 		}
 	}()
-	tree := reapTree(child.Process.Pid, inheritedIDs)
 	exitCode = <-tree.rootExitCode
 	if byteCount, _, _ := unix.Recvfrom(sockets[1], make([]byte, 2), unix.MSG_DONTWAIT); byteCount == 1 {
 		tree.killProcesses()
 	}
 	tty.restoreState(exitCode != 0)
 	return exitCode, nil
+}
+
+// newOwnCommand returns this program with its arguments and standard streams.
+func newOwnCommand(attributes *syscall.SysProcAttr) *exec.Cmd {
+	return &exec.Cmd{Path: "/proc/self/exe", Args: os.Args, Stdin: os.Stdin, Stdout: os.Stdout, Stderr: os.Stderr, SysProcAttr: attributes}
+}
+
+// runParentAsChild is RunParent for a process with children that an earlier program has started, such as a shell.
+// As a subreaper, it could not tell their orphans from the command's. It therefore only passes signals to a new parent.
+func runParentAsChild(mode Mode) (exitCode int, err error) {
+	// The kernel sends Pdeathsig when the starting thread exits.
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	signals, child := catchSignals(), newOwnCommand(&syscall.SysProcAttr{Pdeathsig: unix.SIGKILL})
+	if err := child.Start(); err != nil {
+		return 0, fmt.Errorf("start the supervisor's parent: %w", err)
+	}
+	mode.releaseStreams()
+	go func() {
+		for received := range signals {
+			_ = child.Process.Signal(received)
+		}
+	}()
+	state, err := child.Process.Wait()
+	if err != nil {
+		return 0, err
+	}
+	return getExitCode(unix.WaitStatus(state.Sys().(syscall.WaitStatus))), nil
 }

@@ -7,7 +7,6 @@ import (
 	"os"
 	"os/exec"
 	"os/signal"
-	"runtime"
 	"strconv"
 	"sync"
 	"syscall"
@@ -24,6 +23,10 @@ var ErrParentExited = errors.New("the command was ended because its parent proce
 
 // Supervisor is the process that RunParent starts.
 type Supervisor struct {
+	// DisableTracing lets the command use a debugger and, under an account other than root, gain privileges. It is
+	// off by default, because descendants then survive if both processes are killed. See journal/decisions/exec-tracing.md.
+	DisableTracing bool
+
 	mode         Mode
 	processGroup int
 	parentPipe   *os.File
@@ -87,16 +90,13 @@ func (s *Supervisor) WatchParent(ctx context.Context) context.Context {
 // RunCommand runs a command until ctx ends or it exits, in ModeConnection with all its descendants. It then ends the remaining ones,
 // with the result of getKillDelay between SIGTERM and SIGKILL. If ctx ended, the error is its cause.
 func (s *Supervisor) RunCommand(ctx context.Context, arguments []string, getKillDelay func() time.Duration) (exitCode int, err error) {
-	// The kernel sends Pdeathsig when the starting thread exits.
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
 	s.notifyParent()
-	if err := s.startCommand(ctx, arguments); err != nil {
+	tree, err := s.startCommand(ctx, arguments)
+	if err != nil {
 		s.notifyParent()
 		return 0, err
 	}
 	s.mode.releaseStreams()
-	tree := reapTree(s.command.Pid, nil)
 	select {
 	case exitCode = <-tree.rootExitCode:
 	case <-ctx.Done():
@@ -118,20 +118,25 @@ func (s *Supervisor) RunCommand(ctx context.Context, arguments []string, getKill
 // notifyParent writes the next byte of the protocol of pipeVariable. It fails only if the parent has exited.
 func (s *Supervisor) notifyParent() { _, _ = s.parentPipe.Write([]byte{0}) }
 
-func (s *Supervisor) startCommand(ctx context.Context, arguments []string) error {
+func (s *Supervisor) startCommand(ctx context.Context, arguments []string) (*processTree, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if err := errors.Join(becomeSubreaper(), context.Cause(ctx)); err != nil {
-		return err
+		return nil, err
 	}
 	command := exec.Command(arguments[0], arguments[1:]...)
 	command.Stdin = os.Stdin
 	command.Stdout = os.Stdout
 	command.Stderr = os.Stderr
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pgid: s.processGroup, Pdeathsig: unix.SIGKILL}
-	if err := command.Start(); err != nil {
-		return fmt.Errorf("%w: %w", ErrStart, err)
+	start := startTraced
+	if s.DisableTracing || hasTracer() {
+		start = (*exec.Cmd).Start
+	}
+	tree, err := startTree(command, start)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrStart, err)
 	}
 	s.command = command.Process
-	return nil
+	return tree, nil
 }

@@ -5,7 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"slices"
+	"os/exec"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -27,46 +28,51 @@ func becomeSubreaper() error {
 	return nil
 }
 
-// processTree is all descendants of this process, except the subtrees of inheritedIDs.
+// processTree is all descendants of this process.
 type processTree struct {
 	rootID       int
 	rootExitCode chan int
-	// empty is closed once the last descendant is reaped, inherited ones included.
-	empty       chan struct{}
-	reapedCount atomic.Int64
-	isKilling   atomic.Bool
-	// inheritedIDs has the unreaped descendants that an earlier program of this process has started, such as a shell.
-	inheritedIDs atomic.Pointer[[]int]
+	// empty is closed once the last descendant is reaped.
+	empty     chan struct{}
+	isKilling atomic.Bool
 }
 
-// reapTree starts to reap the child rootID and every orphan below it.
-func reapTree(rootID int, inheritedIDs []int) *processTree {
-	tree := &processTree{rootID: rootID, rootExitCode: make(chan int, 1), empty: make(chan struct{})}
-	tree.inheritedIDs.Store(&inheritedIDs)
+// startTree calls start, which must start root as this process's only child, and then reaps it and every orphan below it.
+func startTree(root *exec.Cmd, start func(*exec.Cmd) error) (*processTree, error) {
+	tree, started := &processTree{rootExitCode: make(chan int, 1), empty: make(chan struct{})}, make(chan error)
 	go func() {
+		// Both Pdeathsig and ptrace belong to the thread that starts the process.
+		runtime.LockOSThread()
 		defer close(tree.empty)
-		for {
-			var status unix.WaitStatus
-			id, err := unix.Wait4(-1, &status, unix.WALL, nil)
-			if errors.Is(err, unix.ECHILD) {
-				return
-			}
-			tree.recordExit(id)
-			if id == rootID {
-				tree.rootExitCode <- getExitCode(status)
-				rootID = 0 // An orphan can reuse the ID.
-			}
+		err := start(root)
+		if err == nil {
+			tree.rootID = root.Process.Pid
+		}
+		if started <- err; err == nil {
+			tree.reapProcesses()
 		}
 	}()
-	return tree
+	return tree, <-started
 }
 
-func (t *processTree) recordExit(id int) {
-	t.reapedCount.Add(1)
-	inheritedIDs := slices.DeleteFunc(slices.Clone(*t.inheritedIDs.Load()), func(inheritedID int) bool { return inheritedID == id })
-	t.inheritedIDs.Store(&inheritedIDs)
-	if t.isKilling.Load() {
-		killNewestDescendants(inheritedIDs)
+// reapProcesses returns when no descendant is left.
+func (t *processTree) reapProcesses() {
+	for rootID := t.rootID; ; {
+		var status unix.WaitStatus
+		id, err := unix.Wait4(-1, &status, unix.WALL, nil)
+		switch {
+		case errors.Is(err, unix.ECHILD):
+			return
+		case status.Stopped():
+			resumeTracee(id, status)
+			continue
+		case t.isKilling.Load():
+			killNewestDescendants()
+		}
+		if id == rootID {
+			t.rootExitCode <- getExitCode(status)
+			rootID = 0 // An orphan can reuse the ID.
+		}
 	}
 }
 
@@ -103,9 +109,7 @@ func (t *processTree) killProcesses() {
 			probeRound *= 2
 			t.killHiddenChildren()
 		}
-		reapedCount := t.reapedCount.Load()
-		signaledCount := t.signalProcesses(unix.SIGKILL)
-		if t.waitUntilEmpty(timeout) || len(*t.inheritedIDs.Load()) > 0 && signaledCount == 0 && t.reapedCount.Load() == reapedCount {
+		if t.signalProcesses(unix.SIGKILL); t.waitUntilEmpty(timeout) {
 			return
 		}
 	}
@@ -118,7 +122,7 @@ func (t *processTree) killHiddenChildren() {
 	for offset := 0; offset < idLimit && (offset%idsPerPoll != 0 || !t.waitUntilEmpty(0)); offset++ {
 		id := (t.rootID + offset) % idLimit
 		isChild := unix.Waitid(unix.P_PID, id, nil, unix.WEXITED|unix.WNOHANG|unix.WNOWAIT|unix.WALL, nil) == nil
-		if isChild && !slices.Contains(*t.inheritedIDs.Load(), id) {
+		if isChild {
 			signalProcess(id, unix.SIGKILL)
 			t.waitUntilEmpty(5 * time.Millisecond) // Its own children then become this process's.
 		}
@@ -135,10 +139,8 @@ func (t *processTree) waitUntilEmpty(timeout time.Duration) bool {
 }
 
 // signalProcesses signals parents before their children, so that none starts a replacement.
-func (t *processTree) signalProcesses(signal unix.Signal) (processCount int) {
-	ids := listDescendants(*t.inheritedIDs.Load()...)
-	for _, id := range ids {
+func (*processTree) signalProcesses(signal unix.Signal) {
+	for _, id := range listDescendants() {
 		signalProcess(id, signal)
 	}
-	return len(ids)
 }

@@ -16,6 +16,9 @@ import (
 // scriptVariable makes the test binary a parent or a supervisor of that shell script. The end of descriptor 3 ends its context.
 const scriptVariable = "GRANTD_TEST_SUPERVISED_SCRIPT"
 
+// untracedVariable selects DisableTracing.
+const untracedVariable = "GRANTD_TEST_UNTRACED"
+
 func TestMain(m *testing.M) {
 	if len(os.Args) == 2 && os.Args[1] == "filter" {
 		_, _ = io.Copy(os.Stdout, os.Stdin)
@@ -33,6 +36,7 @@ func superviseScript(script string) (exitCode int) {
 		exitCode, _ = RunParent(ModeCommand)
 		return exitCode
 	}
+	self.DisableTracing = os.Getenv(untracedVariable) == "true"
 	ctx, cancel := context.WithCancel(self.WatchParent(context.Background()))
 	go func() {
 		defer cancel()
@@ -73,16 +77,39 @@ func runScript(t *testing.T, wrapper, script, cancelLine string) string {
 	return output.String()
 }
 
+// requireOutput runs runScript with and without tracing.
+func requireOutput(t *testing.T, wrapper, script, cancelLine, expected string) {
+	t.Helper()
+	for _, isUntraced := range []string{"false", "true"} {
+		t.Setenv(untracedVariable, isUntraced)
+		testutil.RequireEqual(t, "output with DisableTracing "+isUntraced, runScript(t, wrapper, script, cancelLine), expected)
+	}
+}
+
+func TestDescendantStaysStoppedUntilItIsContinued(t *testing.T) {
+	const script = `sh -c 'kill -STOP $$; echo continued' &
+		until grep -qi '^State:.t' /proc/$!/status; do sleep 0.01; done; sleep 0.2; echo stopped
+		while kill -CONT $! 2>/dev/null; do sleep 0.01; done`
+	requireOutput(t, `exec "$0"`, script, "", "stopped\ncontinued\n")
+}
+
+func TestCommandFollowsAProcessWithInheritedChildren(t *testing.T) {
+	const wrapper = `exec 4<&0; cat <&4 & OUTER=$$ exec "$0"`
+	requireOutput(t, wrapper, `trap 'echo handled; kill -KILL $!' USR1; sleep 20 & kill -USR1 $OUTER; wait`, "", "handled\n")
+	requireOutput(t, wrapper, `kill -KILL $OUTER; sleep 20; echo survived`, "", "")
+}
+
 func TestInheritedProcessesOutliveTheCommand(t *testing.T) {
 	const filter = "(cat <&4; echo flushed) &"
 	for name, c := range map[string]struct{ start, script string }{
-		"child":                                 {filter, "true"},
-		"orphan":                                {"(sleep 0.2; " + filter + ") &", "sleep 0.5"},
-		"child with threads":                    {`("$0" filter <&4 && echo flushed) & sleep 0.5;`, "kill -KILL $PPID"},
-		"child of a killed supervisor's parent": {filter, "(sleep 20; echo survived) & kill -KILL $PPID"},
+		"child":                                  {filter, "true"},
+		"orphan":                                 {"(sleep 0.2; " + filter + ") &", "sleep 0.5"},
+		"child with threads":                     {`("$0" filter <&4 && echo flushed) & sleep 0.5;`, "kill -KILL $PPID"},
+		"orphan of a killed supervisor's parent": {"(sleep 0.2; " + filter + ") &", "sleep 0.5; kill -KILL $PPID"},
+		"child of a killed supervisor's parent":  {filter, "(sleep 20; echo survived) & kill -KILL $PPID"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			testutil.RequireEqual(t, "output", runScript(t, "exec 4<&0; "+c.start+` exec "$0"`, c.script, ""), "flushed\n")
+			requireOutput(t, "exec 4<&0; "+c.start+` exec "$0"`, c.script, "", "flushed\n")
 		})
 	}
 }
@@ -91,11 +118,11 @@ func TestForkingDescendantEndsWithTheContext(t *testing.T) {
 	// The other processes lengthen each scan of /proc, as on a busy machine.
 	const wrapper = `exec 4<&0; (for i in $(seq 500); do cat <&4 & done); exec "$0"`
 	const script = `fork() { if [ $1 -lt 900 ]; then fork $(($1 + 1)) & else echo survived; fi; }; fork 0; echo started; sleep 20`
-	testutil.RequireEqual(t, "output", runScript(t, wrapper, script, "started"), "started\n")
+	requireOutput(t, wrapper, script, "started", "started\n")
 }
 
 func TestEndOfTheContextShortensARunningKillDelay(t *testing.T) {
 	const script = `trap exit USR1; counts=$(seq 200)
 		(trap "echo terminated" TERM; kill -USR1 $$; for i in $counts; do sleep 0.1; done; echo survived) & wait`
-	testutil.RequireEqual(t, "output", runScript(t, `exec "$0"`, script, "terminated"), "terminated\n")
+	requireOutput(t, `exec "$0"`, script, "terminated", "terminated\n")
 }
