@@ -12,10 +12,10 @@ import (
 	"polaris.example/grantd/internal/base/testutil"
 )
 
-func TestPathIsRefusedIfEnvoyMayHaveHiddenATraversal(t *testing.T) {
+func TestPathIsRefusedIfEnvoyMayHaveHiddenAnInvalidByte(t *testing.T) {
 	for path, isRefused := range map[string]bool{
 		"/public/!!!!/admin": true, "/public/.!./admin": true, "/public/..!!admin": true, "/public/!/a": true, "/public/..!;a/b": true,
-		"/Yahoo!": false, "/a!b/!c": false, "/a?b=!!": false, "/a%21%21": false,
+		"/a!b": true, "/Yahoo!": true, "/a!b/!c": true, "/a/b": false, "/a?b=!!": false, "/a%21%21": false,
 	} {
 		data, service := encodeTestRequest(t, func(a *authpb.AttributeContext) { a.Request.Http.Path = path }), &envoyService{}
 		_, failure := service.DecodeCheck(data, nil)
