@@ -149,7 +149,7 @@ func TestCheckAsyncDoesNotBlockOnAPausedReplica(t *testing.T) {
 }
 
 func TestLateAllowIsAskedAgain(t *testing.T) {
-	runForEachTransport(t, func(t *testing.T, cluster *fakeCluster) {
+	runForEachTransport(t, useFakeTime(func(t *testing.T, cluster *fakeCluster) {
 		a1 := cluster.addReplica("a1")
 		a1.editResult = func(result *pb.CheckStreamResult) {
 			if a1.checkCount.Load() > 1 {
@@ -164,7 +164,7 @@ func TestLateAllowIsAskedAgain(t *testing.T) {
 		if decision.Allowed || decision.Reason != client.Expired {
 			t.Errorf("got %+v, expected EXPIRED", decision)
 		}
-	})
+	}))
 }
 
 func TestCheckEndsWithoutAnAnswer(t *testing.T) {

@@ -32,6 +32,16 @@ func runWithFakeTime(t *testing.T, test func(*testing.T, *fakeCluster)) {
 	})
 }
 
+// useFakeTime adapts test for runForTransports, whose choice of the transport it keeps.
+func useFakeTime(test func(*testing.T, *fakeCluster)) func(*testing.T, *fakeCluster) {
+	return func(t *testing.T, selected *fakeCluster) {
+		runWithFakeTime(t, func(t *testing.T, cluster *fakeCluster) {
+			cluster.isGRPCOnly, cluster.config.UnaryChecks = selected.isGRPCOnly, selected.config.UnaryChecks
+			test(t, cluster)
+		})
+	}
+}
+
 // clearPools empties every sync.Pool, because a pooled channel must not enter or leave a bubble.
 func clearPools() {
 	runtime.GC()

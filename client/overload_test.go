@@ -16,16 +16,16 @@ import (
 )
 
 func TestExpensiveCheckIsHedgedOnlyIfItsReplicaStalls(t *testing.T) {
-	t.Parallel()
-	cluster := newFakeCluster(t)
-	cluster.config.HedgeDelay = 300 * time.Millisecond
-	a1, b1 := cluster.addReplica("a1"), cluster.addReplica("b1")
-	sdk := cluster.newReadyClient()
-	sdk.CheckAsync(client.Query{Subject: "user:alice", Action: "expensive", Resource: "held"}, func(client.Decision, error) {})
-	time.Sleep(3 * cluster.config.HedgeDelay)
-	testutil.RequireEqual(t, "check count of b1", b1.checkCount.Load(), 0)
-	a1.isPaused.Store(true)
-	testutil.WaitUntil(t, testTimeout, "the check is hedged", func() bool { return b1.checkCount.Load() == 1 })
+	runWithFakeTime(t, func(t *testing.T, cluster *fakeCluster) {
+		cluster.config.HedgeDelay = 300 * time.Millisecond
+		a1, b1 := cluster.addReplica("a1"), cluster.addReplica("b1")
+		sdk := cluster.newReadyClient()
+		sdk.CheckAsync(client.Query{Subject: "user:alice", Action: "expensive", Resource: "held"}, func(client.Decision, error) {})
+		time.Sleep(3 * cluster.config.HedgeDelay)
+		testutil.RequireEqual(t, "check count of b1", b1.checkCount.Load(), 0)
+		a1.isPaused.Store(true)
+		testutil.WaitUntil(t, testTimeout, "the check is hedged", func() bool { return b1.checkCount.Load() == 1 })
+	})
 }
 
 func TestCheckIsNotSentAfterItsCallerHasLeft(t *testing.T) {
@@ -48,18 +48,18 @@ func TestCheckIsNotSentAfterItsCallerHasLeft(t *testing.T) {
 }
 
 func TestCheckIsNotHedgedAfterItsCallerHasLeft(t *testing.T) {
-	t.Parallel()
-	cluster := newFakeCluster(t)
-	cluster.config.HedgeDelay = 300 * time.Millisecond
-	cluster.addReplica("a1")
-	b1 := cluster.addReplica("b1")
-	sdk := cluster.newReadyClient()
-	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Millisecond)
-	defer cancel()
-	_, err := sdk.Check(ctx, client.Query{Subject: "user:alice", Action: "read", Resource: "held"})
-	testutil.RequireEqual(t, "the context has ended", errors.Is(err, context.DeadlineExceeded), true)
-	time.Sleep(3 * cluster.config.HedgeDelay)
-	testutil.RequireEqual(t, "check count of b1", b1.checkCount.Load(), 0)
+	runWithFakeTime(t, func(t *testing.T, cluster *fakeCluster) {
+		cluster.config.HedgeDelay = 300 * time.Millisecond
+		cluster.addReplica("a1")
+		b1 := cluster.addReplica("b1")
+		sdk := cluster.newReadyClient()
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Millisecond)
+		defer cancel()
+		_, err := sdk.Check(ctx, client.Query{Subject: "user:alice", Action: "read", Resource: "held"})
+		testutil.RequireEqual(t, "the context has ended", errors.Is(err, context.DeadlineExceeded), true)
+		time.Sleep(3 * cluster.config.HedgeDelay)
+		testutil.RequireEqual(t, "check count of b1", b1.checkCount.Load(), 0)
+	})
 }
 
 // Grant is refused like a check.
@@ -72,60 +72,60 @@ func (r *fakeReplica) Grant(context.Context, *pb.GrantRequest) (*pb.WriteResult,
 }
 
 func TestShedWritesShareARetryBudgetAndThenSucceed(t *testing.T) {
-	t.Parallel()
-	const writeCount = 1000
-	cluster := newFakeCluster(t)
-	a1 := cluster.addReplica("a1")
-	a1.onBatch = func(*pb.BatchWriteRequest) (*pb.BatchWriteResponse, error) {
-		result, err := a1.Grant(t.Context(), nil)
-		if err != nil {
-			result = &pb.WriteResult{Error: apierror.From(err).ToProto()}
-		}
-		return &pb.BatchWriteResponse{Results: []*pb.WriteResult{result}}, nil
-	}
-	sdk := cluster.newReadyClient()
-	a1.refusal.Store(apierror.New(apierror.Overloaded, "full"))
-	var writes errgroup.Group
-	for range writeCount / 2 {
-		writes.Go(func() error {
-			_, err := sdk.Grant(t.Context(), &pb.GrantRequest{})
-			return err
-		})
-		writes.Go(func() error {
-			write := &pb.Write{Operation: &pb.Write_Grant{Grant: &pb.GrantRequest{}}}
-			response, err := sdk.BatchWrite(t.Context(), &pb.BatchWriteRequest{Writes: []*pb.Write{write}})
-			if err == nil && response.Results[0].Error != nil {
-				return apierror.FromProto(response.Results[0].Error)
+	runWithFakeTime(t, func(t *testing.T, cluster *fakeCluster) {
+		const writeCount = 1000
+		a1 := cluster.addReplica("a1")
+		a1.onBatch = func(*pb.BatchWriteRequest) (*pb.BatchWriteResponse, error) {
+			result, err := a1.Grant(t.Context(), nil)
+			if err != nil {
+				result = &pb.WriteResult{Error: apierror.From(err).ToProto()}
 			}
-			return err
-		})
-	}
-	time.Sleep(2 * time.Second)
-	if count := a1.messageCount.Load(); count > writeCount*3/2 {
-		t.Errorf("%d writes caused %d attempts", writeCount, count)
-	}
-	t.Logf("%d attempts during the overload", a1.messageCount.Load())
-	a1.refusal.Store(nil)
-	testutil.RequireNoError(t, writes.Wait())
+			return &pb.BatchWriteResponse{Results: []*pb.WriteResult{result}}, nil
+		}
+		sdk := cluster.newReadyClient()
+		a1.refusal.Store(apierror.New(apierror.Overloaded, "full"))
+		var writes errgroup.Group
+		for range writeCount / 2 {
+			writes.Go(func() error {
+				_, err := sdk.Grant(t.Context(), &pb.GrantRequest{})
+				return err
+			})
+			writes.Go(func() error {
+				write := &pb.Write{Operation: &pb.Write_Grant{Grant: &pb.GrantRequest{}}}
+				response, err := sdk.BatchWrite(t.Context(), &pb.BatchWriteRequest{Writes: []*pb.Write{write}})
+				if err == nil && response.Results[0].Error != nil {
+					return apierror.FromProto(response.Results[0].Error)
+				}
+				return err
+			})
+		}
+		time.Sleep(2 * time.Second)
+		if count := a1.messageCount.Load(); count > writeCount*3/2 {
+			t.Errorf("%d writes caused %d attempts", writeCount, count)
+		}
+		t.Logf("%d attempts during the overload", a1.messageCount.Load())
+		a1.refusal.Store(nil)
+		testutil.RequireNoError(t, writes.Wait())
+	})
 }
 
 func TestChecksShareMessagesWhileAReplicaDoesNotRead(t *testing.T) {
-	t.Parallel()
-	const checkCount = 100
-	cluster := newFakeCluster(t)
-	a1 := cluster.addReplica("a1")
-	sdk := cluster.newReadyClient()
-	a1.isPaused.Store(true)
-	var waits []func()
-	for range checkCount {
-		waits = append(waits, submitChecks(t, sdk, 1))
-		time.Sleep(5 * time.Millisecond)
-	}
-	a1.isPaused.Store(false)
-	for _, waitForResult := range waits {
-		waitForResult()
-	}
-	if count := a1.messageCount.Load(); count > checkCount/2 {
-		t.Errorf("%d checks took %d messages", checkCount, count)
-	}
+	runWithFakeTime(t, func(t *testing.T, cluster *fakeCluster) {
+		const checkCount = 100
+		a1 := cluster.addReplica("a1")
+		sdk := cluster.newReadyClient()
+		a1.isPaused.Store(true)
+		var waits []func()
+		for range checkCount {
+			waits = append(waits, submitChecks(t, sdk, 1))
+			time.Sleep(5 * time.Millisecond)
+		}
+		a1.isPaused.Store(false)
+		for _, waitForResult := range waits {
+			waitForResult()
+		}
+		if count := a1.messageCount.Load(); count > checkCount/2 {
+			t.Errorf("%d checks took %d messages", checkCount, count)
+		}
+	})
 }

@@ -3,6 +3,8 @@ package client_test
 import (
 	"context"
 	"crypto/tls"
+	"errors"
+	"io"
 	"os"
 	"testing"
 	"time"
@@ -14,6 +16,7 @@ import (
 	"polaris.example/grantd/client"
 	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/pki"
+	"polaris.example/grantd/internal/wire/directstream"
 )
 
 // renewCertificate replaces the caller's files, and returns the new serial number.
@@ -108,5 +111,35 @@ func TestInvalidCertificateFileKeepsLoadedVersionWhileCAFileIsReloaded(t *testin
 	})
 	if certificate, err := tlsConfig.GetClientCertificate(&tls.CertificateRequestInfo{}); err != nil || certificate.Leaf == nil {
 		t.Errorf("got the certificate %v and the error %v, expected the loaded certificate", certificate, err)
+	}
+}
+
+func TestFeedEndsWithItsCertificate(t *testing.T) {
+	t.Parallel()
+	cluster := newFakeCluster(t)
+	cluster.serverTLS.NextProtos = []string{directstream.FeedProtocol}
+	listener, err := tls.Listen("tcp", "127.0.0.1:0", cluster.serverTLS)
+	testutil.RequireNoError(t, err)
+	defer listener.Close()
+	go func() {
+		for connection, err := listener.Accept(); err == nil; connection, err = listener.Accept() {
+			go func() {
+				defer connection.Close()
+				_, _ = io.Copy(io.Discard, connection)
+			}()
+		}
+	}()
+	cluster.config.Endpoints = []client.Endpoint{{Address: listener.Addr().String(), Site: "a"}}
+	feed, _, err := cluster.newClient().DialFeed(t.Context(), "")
+	testutil.RequireNoError(t, err)
+	renewed, err := cluster.authority.IssueClient("user:alice", time.Hour)
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, feed.SetDeadline(time.Now().Add(testTimeout)))
+	testutil.RequireNoError(t, renewed.Write(cluster.config.CertFile+".new", cluster.config.KeyFile+".new"))
+	for _, path := range []string{cluster.config.CertFile, cluster.config.KeyFile} {
+		testutil.RequireNoError(t, os.Rename(path+".new", path))
+	}
+	if _, err := feed.Read(make([]byte, 1)); errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Fatal("the feed still uses the previous certificate")
 	}
 }

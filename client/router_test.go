@@ -70,43 +70,45 @@ func (c *fakeCluster) addDelayedReplica(name string, roundTrip time.Duration) (*
 }
 
 func TestSlowReplicaIsAvoidedUntilItRecovers(t *testing.T) {
-	cluster := newFakeCluster(t)
-	// The delay of a1 stays below HedgeDelay, so no stall or hedge diverts its checks.
-	cluster.config.HedgeDelay = 30 * time.Millisecond
-	a1 := cluster.addReplica("a1")
-	cluster.addReplica("a2")
-	var delay atomic.Int64
-	a1.onMessage = func(*pb.CheckStreamRequest) { time.Sleep(time.Duration(delay.Load())) }
-	sdk := cluster.newReadyClient()
+	runWithFakeTime(t, func(t *testing.T, cluster *fakeCluster) {
+		// The delay of a1 stays below HedgeDelay, so no stall or hedge diverts its checks.
+		cluster.config.HedgeDelay = 30 * time.Millisecond
+		a1 := cluster.addReplica("a1")
+		cluster.addReplica("a2")
+		var delay atomic.Int64
+		a1.onMessage = func(*pb.CheckStreamRequest) { time.Sleep(time.Duration(delay.Load())) }
+		sdk := cluster.newReadyClient()
 
-	delay.Store(int64(20 * time.Millisecond))
-	testutil.WaitUntil(t, testTimeout, "50 consecutive checks avoid a1", func() bool {
-		checkCount := a1.checkCount.Load()
-		for range 50 {
-			getAnsweringReplica(t, sdk)
-		}
-		return a1.checkCount.Load() == checkCount
+		delay.Store(int64(20 * time.Millisecond))
+		testutil.WaitUntil(t, testTimeout, "50 consecutive checks avoid a1", func() bool {
+			checkCount := a1.checkCount.Load()
+			for range 50 {
+				getAnsweringReplica(t, sdk)
+			}
+			return a1.checkCount.Load() == checkCount
+		})
+		delay.Store(0)
+		testutil.WaitUntil(t, testTimeout, "a1 answers again", func() bool { return getAnsweringReplica(t, sdk) == "a1" })
 	})
-	delay.Store(0)
-	testutil.WaitUntil(t, testTimeout, "a1 answers again", func() bool { return getAnsweringReplica(t, sdk) == "a1" })
 }
 
 func TestChecksThatWaitForAWriteDoNotBlameTheReplica(t *testing.T) {
-	cluster := newFakeCluster(t)
-	cluster.config.CheckTimeout, cluster.config.HedgeDelay = time.Second, 200*time.Millisecond
-	cluster.addReplica("a1")
-	cluster.addReplica("b1")
-	sdk := cluster.newReadyClient()
-	failures := make(chan error, 3)
-	for range cap(failures) {
-		sdk.CheckAsync(client.Query{Subject: "user:alice", Resource: "held"}, func(_ client.Decision, err error) { failures <- err })
-	}
-	for range cap(failures) {
-		requireReason(t, <-failures, "DECISION_PENDING")
-	}
-	if name := getAnsweringReplica(t, sdk); name != "a1" {
-		t.Errorf("%s answered, expected a1", name)
-	}
+	runWithFakeTime(t, func(t *testing.T, cluster *fakeCluster) {
+		cluster.config.CheckTimeout, cluster.config.HedgeDelay = time.Second, 200*time.Millisecond
+		cluster.addReplica("a1")
+		cluster.addReplica("b1")
+		sdk := cluster.newReadyClient()
+		failures := make(chan error, 3)
+		for range cap(failures) {
+			sdk.CheckAsync(client.Query{Subject: "user:alice", Resource: "held"}, func(_ client.Decision, err error) { failures <- err })
+		}
+		for range cap(failures) {
+			requireReason(t, <-failures, "DECISION_PENDING")
+		}
+		if name := getAnsweringReplica(t, sdk); name != "a1" {
+			t.Errorf("%s answered, expected a1", name)
+		}
+	})
 }
 
 func TestNearestSiteIsUsedWhileItsLinkWorks(t *testing.T) {
@@ -138,25 +140,26 @@ func TestReplicaThatAnswersOnlyHeartbeatsIsAvoided(t *testing.T) {
 }
 
 func TestWaitingCheckDoesNotDivertOthers(t *testing.T) {
-	cluster := newFakeCluster(t)
-	cluster.config.HedgeDelay = 200 * time.Millisecond
-	a1, b1 := cluster.addReplica("a1"), cluster.addReplica("b1")
-	a1.heldResult = make(chan struct{})
-	sdk := cluster.newReadyClient()
-	results := make(chan string, 1)
-	sdk.CheckAsync(
-		client.Query{Subject: "user:alice", Action: "read", Resource: "held"},
-		func(decision client.Decision, _ error) { results <- decision.GrantID },
-	)
-	testutil.WaitUntil(t, testTimeout, "the waiting check is hedged", func() bool { return b1.checkCount.Load() == 1 })
+	runWithFakeTime(t, func(t *testing.T, cluster *fakeCluster) {
+		cluster.config.HedgeDelay = 200 * time.Millisecond
+		a1, b1 := cluster.addReplica("a1"), cluster.addReplica("b1")
+		a1.heldResult = make(chan struct{})
+		sdk := cluster.newReadyClient()
+		results := make(chan string, 1)
+		sdk.CheckAsync(
+			client.Query{Subject: "user:alice", Action: "read", Resource: "held"},
+			func(decision client.Decision, _ error) { results <- decision.GrantID },
+		)
+		testutil.WaitUntil(t, testTimeout, "the waiting check is hedged", func() bool { return b1.checkCount.Load() == 1 })
 
-	if name := getAnsweringReplica(t, sdk); name != "a1" || b1.checkCount.Load() > 1 {
-		t.Errorf("%s answered and b1 got %d checks, expected a1 and only the hedge", name, b1.checkCount.Load())
-	}
-	close(a1.heldResult)
-	if grantID := <-results; grantID != "a1 held" {
-		t.Errorf("the waiting check got grant ID %q", grantID)
-	}
+		if name := getAnsweringReplica(t, sdk); name != "a1" || b1.checkCount.Load() > 1 {
+			t.Errorf("%s answered and b1 got %d checks, expected a1 and only the hedge", name, b1.checkCount.Load())
+		}
+		close(a1.heldResult)
+		if grantID := <-results; grantID != "a1 held" {
+			t.Errorf("the waiting check got grant ID %q", grantID)
+		}
+	})
 }
 
 func TestRefusalOfEveryReplicaIsReported(t *testing.T) {
@@ -270,5 +273,22 @@ func TestNoCheckFailsUnderRandomFaults(t *testing.T) {
 		}
 		close(done)
 		load.Wait()
+	})
+}
+
+func TestLostConnectionStartsADiscovery(t *testing.T) {
+	runWithFakeTime(t, func(t *testing.T, cluster *fakeCluster) {
+		b1, a1, moved := cluster.addReplica("b1"), cluster.addReplica("a1"), cluster.addReplica("a2")
+		listNode := func(r *fakeReplica) {
+			b1.nodes.Store(&[]*pb.NodeStatus{{Node: &pb.Node{Site: "a", GrpcAddress: r.address}}})
+		}
+		listNode(a1)
+		cluster.config.Endpoints, cluster.config.DisableDiscovery = []client.Endpoint{{Address: b1.address}}, false
+		sdk := cluster.newClient()
+		testutil.WaitUntil(t, testTimeout, "a1 answers", func() bool { return getAnsweringReplica(t, sdk) == "a1" })
+		listNode(moved)
+		a1.stopServer()
+		// The periodic discovery takes at least 30 s.
+		testutil.WaitUntil(t, 20*time.Second, "the moved node answers", func() bool { return getAnsweringReplica(t, sdk) == "a2" })
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"golang.org/x/oauth2"
 
@@ -12,7 +13,7 @@ import (
 )
 
 func TestNewTokenReplacesTheStreamWithoutFailingChecks(t *testing.T) {
-	runForEachStream(t, func(t *testing.T, cluster *fakeCluster) {
+	runForEachStream(t, useFakeTime(func(t *testing.T, cluster *fakeCluster) {
 		a1 := cluster.addReplica("a1")
 		path := filepath.Join(t.TempDir(), "token")
 		testutil.RequireNoError(t, os.WriteFile(path, []byte("first\n"), 0o600))
@@ -29,7 +30,7 @@ func TestNewTokenReplacesTheStreamWithoutFailingChecks(t *testing.T) {
 		if count := a1.streamCount.Load(); count != 2 {
 			t.Errorf("opened %d streams, expected 2", count)
 		}
-	})
+	}))
 }
 
 func TestTokenSourcePrefersTheIDToken(t *testing.T) {
@@ -39,4 +40,17 @@ func TestTokenSourcePrefersTheIDToken(t *testing.T) {
 			t.Errorf("got %q and %v, expected %q", actual, err, expected)
 		}
 	}
+}
+
+func TestTokenFileKeepsItsTokenWhileItIsEmpty(t *testing.T) {
+	runWithFakeTime(t, func(t *testing.T, _ *fakeCluster) {
+		path := filepath.Join(t.TempDir(), "token")
+		getToken := client.UseTokenFile(path)
+		for _, content := range []string{"first", ""} {
+			testutil.RequireNoError(t, os.WriteFile(path, []byte(content), 0o600))
+			time.Sleep(1100 * time.Millisecond)
+			token, _ := getToken(t.Context())
+			testutil.RequireEqual(t, "token", token, "first")
+		}
+	})
 }

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/google/uuid"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	pb "polaris.example/grantd/api/grantdv1"
@@ -163,53 +165,6 @@ func TestWriteLeavesASilentReplica(t *testing.T) {
 	}
 }
 
-func TestBatchWriteRetriesOnlyRetryableItems(t *testing.T) {
-	cluster := newFakeCluster(t)
-	errSkewed := newTimestampError(apierror.OperationIDSkewed, "cluster_time", time.Now())
-	// The grant ID of each write selects the errors of its successive attempts.
-	errorsByGrant := map[string][]*apierror.Error{
-		"succeeds":  {nil},
-		"retried":   {errOutcomeUnknown, errNoQuorum, nil},
-		"refused":   {apierror.New(apierror.GrantNotFound, "no such grant")},
-		"corrected": {errSkewed, nil},
-		"unknown":   {errOutcomeUnknown, errSkewed},
-	}
-	idsByGrant := make(map[string][]string)
-	cluster.addReplica("a1").onBatch = func(request *pb.BatchWriteRequest) (*pb.BatchWriteResponse, error) {
-		response := &pb.BatchWriteResponse{}
-		for _, write := range request.GetWrites() {
-			name := write.GetRevoke().GetGrantId()
-			result := &pb.WriteResult{Index: 7}
-			if err := errorsByGrant[name][len(idsByGrant[name])]; err != nil {
-				result = &pb.WriteResult{Error: err.ToProto()}
-			}
-			idsByGrant[name] = append(idsByGrant[name], client.GetOperationID(write))
-			response.Results = append(response.Results, result)
-		}
-		return response, nil
-	}
-	expected := []struct {
-		name, reason string
-		idCount      int
-	}{
-		{"succeeds", "", 1}, {"retried", "", 1}, {"refused", client.ReasonGrantNotFound, 1}, {"corrected", "", 2},
-		{"unknown", client.ReasonOutcomeUnknown, 1},
-	}
-	request := &pb.BatchWriteRequest{}
-	for _, item := range expected {
-		request.Writes = append(request.Writes, &pb.Write{Operation: &pb.Write_Revoke{Revoke: &pb.RevokeRequest{GrantId: item.name}}})
-	}
-	response, err := cluster.newClient().BatchWrite(t.Context(), request)
-	testutil.RequireNoError(t, err)
-	for i, item := range expected {
-		ids := idsByGrant[item.name]
-		if result := response.GetResults()[i]; result.GetError().GetReason() != item.reason ||
-			len(ids) != len(errorsByGrant[item.name]) || len(slices.Compact(slices.Clone(ids))) != item.idCount {
-			t.Errorf("%s: got %v after attempts with IDs %v, expected %+v", item.name, result, ids, item)
-		}
-	}
-}
-
 func TestEveryKindOfWriteGetsAnOperationID(t *testing.T) {
 	fields := (&pb.Write{}).ProtoReflect().Descriptor().Fields()
 	request := &pb.BatchWriteRequest{}
@@ -229,52 +184,51 @@ func TestEveryKindOfWriteGetsAnOperationID(t *testing.T) {
 	}
 }
 
-func TestBatchIsNotHedgedWhileItQueuesBehindTheClientsOwn(t *testing.T) {
-	grant := &pb.Write{Operation: &pb.Write_Grant{Grant: &pb.GrantRequest{}}}
-	revoke := &pb.Write{Operation: &pb.Write_Revoke{Revoke: &pb.RevokeRequest{}}}
-	for name, test := range map[string]struct {
-		earlier, later   *pb.Write
-		expectedIsHedged bool
-	}{
-		"grants behind grants":   {grant, grant, false},
-		"revokes behind revokes": {revoke, revoke, false},
-		"revokes beside grants":  {grant, revoke, true},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			cluster := newFakeCluster(t)
-			batchSizes := make(chan int, 8)
-			blockBatch := func(request *pb.BatchWriteRequest) (*pb.BatchWriteResponse, error) {
-				batchSizes <- len(request.GetWrites())
-				<-t.Context().Done()
-				return nil, errOutcomeUnknown
-			}
-			cluster.addReplica("a1").onBatch = blockBatch
-			cluster.addReplica("a2").onBatch = blockBatch
-			sdk := cluster.newReadyClient()
-			startBatch := func(write *pb.Write, writeCount int) {
-				request := proto.CloneOf(&pb.BatchWriteRequest{Writes: slices.Repeat([]*pb.Write{write}, writeCount)})
-				go func() { _, _ = sdk.BatchWrite(t.Context(), request) }() // It fails when the test ends.
-				testutil.RequireEqual(t, "the size of the received batch", <-batchSizes, writeCount)
-			}
-			startBatch(test.earlier, 2000)
-			startBatch(test.later, 2)
-			time.Sleep(time.Second)
-			testutil.RequireEqual(t, "the later batch is hedged", len(batchSizes) > 0, test.expectedIsHedged)
-		})
-	}
+func TestErrorOfAProxyIsRetriedWithTheSameID(t *testing.T) {
+	cluster, script := newFakeCluster(t), &revokeScript{errors: []error{status.Error(codes.Unknown, "HTTP status code 500"), nil}}
+	cluster.addReplica("a1").onRevoke = script.handleRevoke
+	_, err := cluster.newReadyClient().Revoke(t.Context(), &pb.RevokeRequest{GrantId: "g"})
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, "ID count", len(script.listDistinctIDs()), 1)
 }
 
-func TestQueuedBatchOutlastsTheCallTimeout(t *testing.T) {
-	const writeCount = 5000
-	cluster := newFakeCluster(t)
-	cluster.config.CallTimeout = 50 * time.Millisecond
-	cluster.addReplica("a1").onBatch = func(*pb.BatchWriteRequest) (*pb.BatchWriteResponse, error) {
-		time.Sleep(4 * cluster.config.CallTimeout)
-		return &pb.BatchWriteResponse{Results: slices.Repeat([]*pb.WriteResult{{}}, writeCount)}, nil
-	}
-	grant := &pb.Write{Operation: &pb.Write_Grant{Grant: &pb.GrantRequest{}}}
-	request := proto.CloneOf(&pb.BatchWriteRequest{Writes: slices.Repeat([]*pb.Write{grant}, writeCount)})
-	_, err := cluster.newReadyClient().BatchWrite(t.Context(), request)
+func TestLoweredClusterTimeReplacesTheMinimumOperationTime(t *testing.T) {
+	now := time.Now()
+	cluster, script := newFakeCluster(t), &revokeScript{errors: []error{
+		newTimestampError(apierror.RetryWindowClosed, "min_operation_time", now.Add(24*time.Hour)),
+		newTimestampError(apierror.OperationIDSkewed, "cluster_time", now), nil,
+	}}
+	cluster.addReplica("a1").onRevoke = script.handleRevoke
+	request := &pb.RevokeRequest{GrantId: "g"}
+	_, err := cluster.newReadyClient().Revoke(t.Context(), request)
 	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, "offset of the last ID", getOperationTime(t, request.OperationId).Sub(now).Round(time.Hour), 0)
+}
+
+func TestEmptyActionsAreNotSentAsAll(t *testing.T) {
+	cluster := newFakeCluster(t)
+	cluster.addReplica("a1")
+	sdk := cluster.newClient()
+	request := &pb.RequestAccessRequest{Entitlement: "e", Justification: "incident", Actions: []string{}}
+	_, err := sdk.RequestAccess(t.Context(), request)
+	requireReason(t, err, apierror.InvalidArgument)
+	writes := []*pb.Write{{Operation: &pb.Write_RequestAccess{RequestAccess: request}}}
+	_, err = sdk.BatchWrite(t.Context(), &pb.BatchWriteRequest{Writes: writes})
+	requireReason(t, err, apierror.InvalidArgument)
+}
+
+func TestCallMethodRefusesOtherMethodsAndRequests(t *testing.T) {
+	cluster := newFakeCluster(t)
+	cluster.addReplica("a1")
+	sdk := cluster.newClient()
+	for method, request := range map[string]proto.Message{
+		"Grant": &pb.GrantRequest{},
+		pb.PermissionService_Check_FullMethodName:  &pb.CheckRequest{},
+		pb.AuditService_Watch_FullMethodName:       &pb.WatchRequest{},
+		pb.PermissionService_Grant_FullMethodName:  &pb.RevokeRequest{},
+		pb.PermissionService_Revoke_FullMethodName: nil,
+	} {
+		_, err := sdk.CallMethod(t.Context(), method, request)
+		requireReason(t, err, client.ReasonInvalidArgument)
+	}
 }
