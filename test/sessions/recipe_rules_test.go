@@ -12,6 +12,7 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/client"
+	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/dev/devcluster"
 	"polaris.example/grantd/test/harness"
 )
@@ -180,4 +181,17 @@ func TestPostgreSQLAsProcessOneSurvivesTheEndOfASession(t *testing.T) {
 	time.Sleep(settleDuration)
 	f.revokeGrant(otherGrant)
 	other.requireExit(2, "administrator command")
+}
+
+// PAM never runs the recipe if both of its rules are missing. The manual states this limit.
+func TestPostgreSQLAdmitsWithoutAGrantOnlyIfBothPAMRulesAreMissing(t *testing.T) {
+	_, h, _ := startElevatedHost(t, "connect", "db/orders")
+	isAdmitted := func() bool { return h.startPSQLWithSettings("user=alice dbname=payroll", "SELECT 1").command.Wait() == nil }
+	restoreFallback := h.editFile("pam.d/other", "auth [", "# auth [")
+	testutil.RequireEqual(t, "admission without the fallback rule", isAdmitted(), false)
+	restoreFallback()
+	testutil.RequireNoError(t, os.Remove(filepath.Join(h.directory, "etc", "pam.d", "grantd-postgresql-payroll")))
+	testutil.RequireEqual(t, "admission without the database's file", isAdmitted(), false)
+	h.editFile("pam.d/other", "auth [", "# auth [")
+	testutil.RequireEqual(t, "admission without both", isAdmitted(), true)
 }
