@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -14,7 +15,7 @@ import (
 	"polaris.example/grantd/internal/model/apierror"
 )
 
-// sessionStreamOpenTimeout bounds one pass over the replicas, so that a silent one does not keep the others from being asked again.
+// sessionStreamOpenTimeout bounds one search for a replica, after which its error becomes known to the sessions.
 const sessionStreamOpenTimeout = 1500 * time.Millisecond
 
 type sessionStream = replicaStream[pb.SessionStreamResponse]
@@ -45,17 +46,19 @@ func isStreamRefusal(err *Error) bool {
 	return !err.IsRetryable() || err.Reason == ReasonOverloaded || err.Reason == ReasonResourcesLow
 }
 
-// openSessionStream returns a stream without sessions that ends with ctx. Its replica, which is not avoided, has
-// confirmed an empty request, so the sessions are registered only at a replica that can prove its state current.
+// openSessionStream returns a stream without sessions that ends with ctx. Its replica has confirmed an empty request,
+// so the sessions are registered only at a replica that can prove its state current. avoided, unless nil, is asked last.
 func (c *Client) openSessionStream(ctx context.Context, avoided *replica) streamResult {
 	// A session has a second to fail over, which leaves no time for a handshake.
 	c.router.requireStandbys()
 	c.router.requireCallConnections()
-	var isRefused atomic.Bool
+	var isRefused, hasAvoided atomic.Bool
+	var refusers sync.Map
+	ctx, cancel := context.WithCancel(ctx)
 	stream, err := openStream[pb.SessionStreamResponse](ctx, c, streamOpening{
-		call: call{hedging: revocationHedging}, timeout: sessionStreamOpenTimeout,
+		call: call{hedging: revocationHedging, isRepeated: true}, timeout: sessionStreamOpenTimeout,
 		startCall: func(ctx context.Context, target *replica, connection grpc.ClientConnInterface) (grpc.ClientStream, error) {
-			if target == avoided {
+			if target == avoided && !hasAvoided.Swap(true) {
 				return nil, errStreamUnconfirmed
 			}
 			stream, err := pb.NewSessionServiceClient(connection).SessionStream(ctx)
@@ -67,6 +70,10 @@ func (c *Client) openSessionStream(ctx context.Context, avoided *replica) stream
 		convertError: func(target *replica, err *Error) *Error {
 			if isStreamRefusal(err) {
 				isRefused.Store(true)
+				// A second refusal means that all replicas have been asked, so the sessions must start to poll.
+				if _, isSecond := refusers.Swap(target, nil); isSecond {
+					cancel()
+				}
 			}
 			if err.Code == codes.Unimplemented {
 				return newError(ReasonUnreachable, "%s has no SessionStream method; expected version 0.5.0 or later", target.address)
@@ -74,7 +81,12 @@ func (c *Client) openSessionStream(ctx context.Context, avoided *replica) stream
 			return err
 		},
 	})
-	return streamResult{stream: stream, err: err, isRefused: err != nil && isRefused.Load()}
+	if err != nil {
+		cancel()
+		return streamResult{err: err, isRefused: isRefused.Load()}
+	}
+	stream.cancel = cancel
+	return streamResult{stream: stream}
 }
 
 // receiveSessionResponses calls handle for each response, until it or the stream fails.

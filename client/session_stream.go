@@ -72,8 +72,6 @@ type streamFollower struct {
 	// replacements delivers the result of the search for another stream, which cancelSearch ends. It is nil without a search.
 	replacements chan streamResult
 	cancelSearch context.CancelFunc
-	// hasSearched is true once a search has failed since the last confirmation.
-	hasSearched bool
 }
 
 // followStream returns why stream has ended. If that is a late confirmation, the result also has the stream that replaces it.
@@ -106,8 +104,8 @@ func (m *sessionMonitor) followStream(stream *sessionStream, extraTimeout time.D
 			}
 			// No replica can confirm sessions, so this one may still be the first to recover.
 			f.stopSearch()
-			f.hasSearched = true
-			f.timer.Reset(addJitter(maxRetryDelay))
+			m.updateTable(func(time.Duration) { m.table.streamError = result.err })
+			f.startSearch()
 		case <-ctx.Done():
 			failure := stream.replica.convertError(context.Cause(ctx))
 			return streamResult{err: failure, isRefused: isStreamRefusal(failure)}
@@ -163,17 +161,14 @@ func (f *streamFollower) handleResponse(response *pb.SessionStreamResponse) {
 	})
 	if response.GetConfirmation() != nil {
 		f.stopSearch()
-		f.isAwaitingConfirmation, f.hasSearched = false, false
+		f.isAwaitingConfirmation = false
 		f.timer.Reset(confirmationInterval - elapsed)
 	}
 }
 
-// startSearch opens a second stream. Only the first search avoids the present address, which can be that of a load balancer.
+// startSearch opens a second stream. That can use the present address, which may be a load balancer's.
 func (f *streamFollower) startSearch() {
 	avoided, results := f.stream.replica, make(chan streamResult, 1)
-	if f.hasSearched {
-		avoided = nil
-	}
 	ctx, cancel := context.WithCancel(f.monitor.client.lifetime)
 	f.replacements, f.cancelSearch = results, cancel
 	go func() { results <- f.monitor.client.openSessionStream(ctx, avoided) }()

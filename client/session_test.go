@@ -175,6 +175,20 @@ func TestSessionOutlastsAnOutageWithinTheGracePeriod(t *testing.T) {
 	}
 }
 
+func TestRevokeEndsASessionWithinASecondAfterAnOutage(t *testing.T) {
+	outages := []time.Duration{1200 * time.Millisecond, 1800 * time.Millisecond, 2400 * time.Millisecond, 3 * time.Second}
+	runForDurations(t, outages, func(f *sessionFixture, outage time.Duration) {
+		session, revokedAt := f.startSession(), time.Second+outage
+		f.sleepUntil(time.Second)
+		f.a1.isPaused.Store(true)
+		f.b1.refusal.Store(apierror.New(apierror.NoQuorum, "no quorum"))
+		f.sleepUntil(revokedAt)
+		f.b1.refusal.Store(nil)
+		f.setGrants()
+		f.requireEnd(session, "REVOKED", revokedAt, revokedAt+time.Second)
+	})
+}
+
 func TestDelayedConfirmationDoesNotProlongTheLease(t *testing.T) {
 	runSessionTest(t, func(f *sessionFixture) {
 		session := f.startSession()

@@ -7,12 +7,11 @@ import (
 	"polaris.example/grantd/internal/state/tables"
 )
 
-// AppliedState is the state that a replica has applied. It is not proved current, and nothing
-// that depends on an entry after ReleasedIndex may be shown to a caller yet.
+// AppliedState is the state that a replica has applied. All of it is committed, but it is not
+// proved current and can include entries that are not released, so no linearizable call may use it.
 type AppliedState struct {
-	Machine       *state.Machine
-	Summary       *tables.Summary
-	ReleasedIndex uint64
+	Machine *state.Machine
+	Summary *tables.Summary
 }
 
 // GetAppliedState returns an error while the replica can decide nothing. It does not block.
@@ -21,5 +20,5 @@ func (r *Replica) GetAppliedState() (AppliedState, *apierror.Error) {
 		return AppliedState{}, protocol.ErrStopping
 	}
 	view := r.node.GetView()
-	return AppliedState{Machine: view.GetMachine(), Summary: view.GetSummary(), ReleasedIndex: view.GetReleasedIndex()}, view.GetRefusal()
+	return AppliedState{Machine: view.GetMachine(), Summary: view.GetSummary()}, view.GetRefusal()
 }

@@ -153,15 +153,6 @@ var sessionMutants = []mutant{
 		expectedFailure: "updates before the confirmation",
 	},
 	{
-		name: "a session shows a write before its release",
-		edits: []edit{
-			{"server/session/evaluate.go", "update), snapshot.GetChangedIndex()", "update), 0"},
-		},
-		testPackage:     "server/session",
-		scenario:        "TestOnlyAnUpdateThatDependsOnAnUnreleasedWriteWaits",
-		expectedFailure: "update count",
-	},
-	{
 		name: "a session outlasts the role of its caller",
 		edits: []edit{
 			{"server/session/registry.go", "s.foreignCount > 0 &&", "false &&"},

@@ -42,31 +42,32 @@ func (m *sliceMeter) CountSteps(int) {
 	}
 }
 
-// evaluateSlice evaluates the next queued sessions, and holds their updates and any confirmation that is due.
-func (s *stream) evaluateSlice(ctx context.Context) error {
+// sendNextSlice evaluates the next queued sessions. It sends refusals, their updates and any confirmation that is due.
+func (s *stream) sendNextSlice(ctx context.Context, refusals []*pb.SessionUpdate) error {
 	taken, takenCount := s.follower.dependents.takeSessions(&s.queue, sliceSessionCount)
-	held := heldResponse{response: &pb.SessionStreamResponse{}}
+	response := &pb.SessionStreamResponse{Updates: refusals}
 	if len(taken) > 0 {
-		// This version follows takeSessions, so it has the changes that queued the sessions.
-		latest := s.follower.latest.Load()
-		if _, isAuthorized := s.authorizeCaller(ctx, latest); !isAuthorized {
-			return nil
-		}
-		if failure := s.evaluateSessions(ctx, taken, latest, &held); failure != nil {
+		if failure := s.evaluateSessions(ctx, taken, response); failure != nil {
 			return failure
 		}
 	}
 	if s.current != nil && s.current.proof == nil && takenCount >= s.current.endCount {
-		held.response.Confirmation, s.current = s.interval.ToProto(), nil
+		response.Confirmation, s.current = s.interval.ToProto(), nil
 	}
-	if len(held.response.Updates) > 0 || held.response.Confirmation != nil {
-		s.holdResponse(held)
+	if len(response.Updates) == 0 && response.Confirmation == nil {
+		return nil
 	}
-	return nil
+	return s.transport.Send(response)
 }
 
-// evaluateSessions adds an update to held for each session whose result has changed.
-func (s *stream) evaluateSessions(ctx context.Context, sessions []*session, latest *version, held *heldResponse) *apierror.Error {
+// evaluateSessions adds an update to response for each session whose result has changed.
+func (s *stream) evaluateSessions(ctx context.Context, sessions []*session, response *pb.SessionStreamResponse) *apierror.Error {
+	// This version follows takeSessions, so it has the changes that queued the sessions.
+	// It keeps all later versions in memory, so it must not be held while sending.
+	latest := s.follower.latest.Load()
+	if _, failure := s.authorizeCaller(ctx, latest.Summary.Access); failure != nil {
+		return failure
+	}
 	ctx, cancel := context.WithTimeoutCause(ctx, sliceTimeout, errSliceTimeout)
 	defer cancel()
 	meter := &sliceMeter{ctx: ctx, admission: s.admission, failure: s.admission.StartLongStep(ctx)}
@@ -78,7 +79,7 @@ func (s *stream) evaluateSessions(ctx context.Context, sessions []*session, late
 			break
 		}
 		if update := s.evaluateSession(snapshot, evaluated, latest); update != nil {
-			held.response.Updates, held.requiredIndex = append(held.response.Updates, update), snapshot.GetChangedIndex()
+			response.Updates = append(response.Updates, update)
 		}
 	}
 	if snapshot.IsOutdated() {

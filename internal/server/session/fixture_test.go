@@ -4,7 +4,6 @@ import (
 	"context"
 	"io"
 	"log/slog"
-	"math"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -29,7 +28,6 @@ type fakeReplica struct {
 	// acknowledged and interval are the cluster's. A read brings applied up to the acknowledged state of its start.
 	applied, acknowledged replica.AppliedState
 	interval              model.Interval
-	maxReleasedIndex      uint64
 	roundTrip             time.Duration
 	readFailure           *apierror.Error
 	readCount             atomic.Int64
@@ -64,10 +62,7 @@ func (r *fakeReplica) Read(ctx context.Context, caller *wire.Caller, query func(
 }
 
 func (r *fakeReplica) GetAppliedState() (applied replica.AppliedState, _ *apierror.Error) {
-	r.editState(func() {
-		applied = r.applied
-		applied.ReleasedIndex = min(applied.Summary.Index, r.maxReleasedIndex)
-	})
+	r.editState(func() { applied = r.applied })
 	return applied, nil
 }
 
@@ -82,7 +77,7 @@ type fixture struct {
 
 func runWithFixture(t *testing.T, test func(*fixture)) {
 	testutil.RunInBubble(t, func(t *testing.T) {
-		f := &fixture{Fixture: statetest.NewFixture(t), replica: &fakeReplica{maxReleasedIndex: math.MaxUint64}}
+		f := &fixture{Fixture: statetest.NewFixture(t), replica: &fakeReplica{}}
 		f.hub = &Hub{
 			Replica: f.replica, Admission: admission.NewController(2, 64<<20), Logger: slog.Default(),
 			GetShutdownError: func() *apierror.Error { return nil },

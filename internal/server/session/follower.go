@@ -14,7 +14,7 @@ import (
 	"polaris.example/grantd/internal/server/check"
 )
 
-// pollInterval is how often a follower looks for applied and released entries.
+// pollInterval is how often a follower looks for newly applied entries.
 const pollInterval = 10 * time.Millisecond
 
 // version is one state of the replica that a follower has seen.
@@ -22,9 +22,8 @@ type version struct {
 	replica.AppliedState
 	// changes led from the previous version to this one.
 	changes changeSet
-	// next is guarded by dependents.mutex. replaced is closed once it is set.
-	next     *version
-	replaced chan struct{}
+	// next is guarded by dependents.mutex.
+	next *version
 }
 
 // follower does the work that all streams of a replica share.
@@ -64,14 +63,6 @@ func (f *follower) repeatStep(runStep func() *apierror.Error, interval time.Dura
 	}
 }
 
-// getReleasedIndex also returns a channel that is closed when the result may have changed. Both are zero before the first version.
-func (f *follower) getReleasedIndex() (releasedIndex uint64, replaced <-chan struct{}) {
-	if latest := f.latest.Load(); latest != nil {
-		return latest.ReleasedIndex, latest.replaced
-	}
-	return 0, nil
-}
-
 // advanceVersion makes latest the replica's present state.
 func (f *follower) advanceVersion() *apierror.Error {
 	f.advanceMutex.Lock()
@@ -80,7 +71,7 @@ func (f *follower) advanceVersion() *apierror.Error {
 	if failure = cmp.Or(f.hub.GetShutdownError(), failure); failure != nil {
 		return failure
 	}
-	previous, next := f.latest.Load(), &version{AppliedState: applied, replaced: make(chan struct{})}
+	previous, next := f.latest.Load(), &version{AppliedState: applied}
 	if previous == nil {
 		f.latest.Store(next)
 		return nil
@@ -92,6 +83,5 @@ func (f *follower) advanceVersion() *apierror.Error {
 		return failure
 	}
 	f.dependents.appendVersion(previous, next, &f.latest)
-	close(previous.replaced)
 	return nil
 }

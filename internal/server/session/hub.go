@@ -1,8 +1,8 @@
 // Package session evaluates the sessions that callers register, and sends each new expiry and each end.
 //
 // One follower for each replica reads the changes of the check index, and queues the sessions that a change can
-// affect. Each stream evaluates its own queued sessions within its caller's share of the processors, and
-// sends a result once the entries that it depends on are released. docs/contributing/sessions.md has the design.
+// affect. Each stream evaluates its own queued sessions within its caller's share of the processors.
+// docs/contributing/sessions.md has the design.
 package session
 
 import (

@@ -8,6 +8,7 @@ import (
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/server/codec"
+	"polaris.example/grantd/internal/state/access"
 )
 
 const (
@@ -64,10 +65,9 @@ type callerRights struct {
 	canCheckAnySubject bool
 }
 
-// authorizeCaller judges the caller as a check does. If its credential has ended, or it has lost
-// the role that one of its sessions needs, the stream ends once that change is released.
-func (s *stream) authorizeCaller(ctx context.Context, latest *version) (rights callerRights, isAuthorized bool) {
-	policy := latest.Summary.Access
+// authorizeCaller judges the caller as a check does. It fails if the
+// caller's credential has ended, or if it has lost the role that one of its sessions needs.
+func (s *stream) authorizeCaller(ctx context.Context, policy *access.Policy) (rights callerRights, _ *apierror.Error) {
 	caller, failure := s.credentials.IdentifyCaller(ctx)
 	if failure == nil {
 		failure = policy.Authenticate(caller, s.interval)
@@ -76,10 +76,7 @@ func (s *stream) authorizeCaller(ctx context.Context, latest *version) (rights c
 	if failure == nil && s.foreignCount > 0 && !rights.canCheckAnySubject {
 		failure = errForeignSubject
 	}
-	if failure != nil {
-		s.holdResponse(heldResponse{requiredIndex: latest.Summary.AccessChangedIndex, err: failure})
-	}
-	return rights, failure == nil
+	return rights, failure
 }
 
 // changeSessions returns the sessions that request adds, and an update for each registration that is refused.

@@ -1,7 +1,6 @@
 package session
 
 import (
-	"math"
 	"strconv"
 	"testing"
 	"time"
@@ -100,24 +99,6 @@ func TestReplacedStateEndsTheStreams(t *testing.T) {
 		s = f.openStream("alice")
 		s.sendRequest(listRegistrations(1, 1)...)
 		s.requireReason(1, pb.Reason_REVOKED)
-	})
-}
-
-func TestOnlyAnUpdateThatDependsOnAnUnreleasedWriteWaits(t *testing.T) {
-	runWithFixture(t, func(f *fixture) {
-		f.IssueGrant("bob", time.Hour)
-		s, grant := f.openSessions("alice", 1)
-		f.replica.editState(func() { f.replica.maxReleasedIndex = f.Machine.GetSummary().Index })
-		f.ExpectWrite("admin", f.NewRevoke(grant), statetest.Succeeded)
-		f.replicateWrites()
-		s.sendRequest()
-		s.requireCounts(1, 1)
-		other := f.openStream("bob")
-		other.sendRequest(newRegistration(1, "bob", "docs/a"))
-		other.requireCounts(1, 1)
-		f.replica.editState(func() { f.replica.maxReleasedIndex = math.MaxUint64 })
-		advanceTime(pollInterval)
-		s.requireCounts(2, 2)
 	})
 }
 
