@@ -186,7 +186,9 @@ func TestPostgreSQLAsProcessOneSurvivesTheEndOfASession(t *testing.T) {
 // PAM never runs the recipe if both of its rules are missing. The manual states this limit.
 func TestPostgreSQLAdmitsWithoutAGrantOnlyIfBothPAMRulesAreMissing(t *testing.T) {
 	_, h, _ := startElevatedHost(t, "connect", "db/orders")
-	isAdmitted := func() bool { return h.startPSQLWithSettings("user=alice dbname=payroll", "SELECT 1").command.Wait() == nil }
+	isAdmitted := func() bool {
+		return h.startPSQLWithSettings("user=alice dbname=payroll", "SELECT 1").command.Wait() == nil
+	}
 	restoreFallback := h.editFile("pam.d/other", "auth [", "# auth [")
 	testutil.RequireEqual(t, "admission without the fallback rule", isAdmitted(), false)
 	restoreFallback()
