@@ -10,6 +10,9 @@ var omitLogSummary = edit{"protocol/recover.go", "d.getLogSummary(),", "nil,"}
 // omitHistoryComparison leaves only the terms to order the histories that data losses separate.
 var omitHistoryComparison = edit{"protocol/recovery/offer.go", "c.histories = compareHistories(c.listOffers())", ""}
 
+// omitHolderCount removes the second rule by which an uncommitted version of an entry yields in a cold start.
+var omitHolderCount = edit{"protocol/recovery/conflict.go", " || c.excludesOtherVersions(conflicting)", ""}
+
 var consensusMutants = []mutant{
 	{
 		name:            "cold start ignores history IDs",
@@ -39,7 +42,7 @@ var consensusMutants = []mutant{
 	},
 	{
 		name:            "cold start counts no holders of a version",
-		edits:           []edit{{"protocol/recovery/conflict.go", " || c.excludesOtherVersions(conflicting)", ""}},
+		edits:           []edit{omitHolderCount},
 		scenario:        "TestRestartedHoldersOfTwoVersionsNeedNoOperator",
 		expectedFailure: `contradict each other`,
 	},

@@ -218,7 +218,11 @@ var imageMutants = []mutant{
 	{
 		name: "two voters confirm a gap",
 		edits: []edit{
-			{"protocol/continuity/missed_time.go", "confirmingVoterCount = model.MinAgreeingVoterCount", "confirmingVoterCount = 2"},
+			{
+				"protocol/continuity/missed_time.go",
+				"confirmingVoterCount = model.MinAgreeingVoterCount",
+				"confirmingVoterCount = model.MinAgreeingVoterCount - 1",
+			},
 		},
 		scenario:        "TestTwoImagesFormNoMajorityWithAFrozenSite",
 		expectedFailure: minorityDecidesWrite,

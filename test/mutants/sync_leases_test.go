@@ -105,7 +105,7 @@ var syncLeaseMutants = []mutant{
 	},
 	{
 		name:            "every tail counts as cleared",
-		edits:           []edit{{"protocol/log_summary.go", "d.inheritedIndex <= d.node.summary.Index", "false"}},
+		edits:           []edit{{"protocol/log_summary.go", "d.inheritedIndex <= d.node.summary.Index", "false"}, omitHolderCount},
 		scenario:        "TestUnclearedEntriesOfAnImageYieldInAColdStart",
 		expectedFailure: `contradict each other`,
 	},
