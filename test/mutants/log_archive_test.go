@@ -35,7 +35,7 @@ var logArchiveMutants = []mutant{
 		}},
 		testPackage:     "ops/backup",
 		scenario:        "TestRestoreKeepsAuditRecordsThatHaveLeftTheState",
-		expectedFailure: "record",
+		expectedFailure: "CURSOR_EXPIRED|RECOVERING",
 	},
 	{
 		name: "a voter archives entries that are not released",

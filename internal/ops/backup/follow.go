@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -48,6 +49,9 @@ type FollowOptions struct {
 	Directory string
 	// BackupInterval is the age at which a generation gets a successor. It bounds the log that a restore applies.
 	BackupInterval time.Duration
+	// A generation also gets a successor once its log is larger than both its backup and MinLogSize bytes.
+	// The default is 64 MiB, which a restore applies in about half a minute.
+	MinLogSize int64
 	// KeptBackupCount is the number of generations that Follow keeps.
 	KeptBackupCount int
 	// Once ends Follow as soon as the directory is current, or at the first error.
@@ -190,6 +194,8 @@ func (f *follower) copyLog(ctx context.Context) error {
 		f.backupCause = "the cluster has recovered from a data loss"
 	case !slices.ContainsFunc(response.PeerKeys, isSignerKey) && len(f.current.Backup.SignerKey) > 0:
 		f.backupCause = "the key that signed the last backup is retired"
+	case f.current.logSize > max(f.current.backupSize, cmp.Or(f.MinLogSize, 64<<20)):
+		f.backupCause = "the log has outgrown the last backup"
 	case time.Since(f.current.CreatedAt).Abs() >= f.BackupInterval:
 		f.backupCause = "the last backup is older than the backup interval"
 	}

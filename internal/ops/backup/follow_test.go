@@ -97,6 +97,20 @@ func TestFollowRenewsAndDeletesGenerations(t *testing.T) {
 	v.requireCurrentCopy(options.Directory, 3)
 }
 
+func TestFollowTakesABackupOnceTheLogHasOutgrownTheLast(t *testing.T) {
+	t.Parallel()
+	v, options := newTestVoter(t, 1), newFollowOptions(t.TempDir())
+	options.MinLogSize = 1
+	for _, grantCount := range []int{0, 1, 1000, 1} {
+		for range grantCount {
+			v.issueGrant("alice")
+		}
+		v.updateArchives()
+		testutil.RequireNoError(t, Follow(t.Context(), v, options))
+	}
+	v.requireCurrentCopy(options.Directory, 1, 2)
+}
+
 func TestFollowRepairsATornEnd(t *testing.T) {
 	t.Parallel()
 	v, directory := newTestVoter(t, 1), t.TempDir()

@@ -28,6 +28,8 @@ const (
 type generation struct {
 	manifest
 	log *logarchive.Writer
+	// backupSize and logSize are in bytes.
+	backupSize, logSize int64
 }
 
 // manifest lets Follow resume without loading the backup. A restore does not read it.
@@ -96,10 +98,29 @@ func openGeneration(path string) (*generation, error) {
 	if err == nil {
 		g.log, err = logarchive.OpenWriter(path)
 	}
+	if err == nil {
+		err = g.measureFiles(path)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("open %s: %w", path, err)
 	}
 	return g, nil
+}
+
+func (g *generation) measureFiles(path string) error {
+	entries, err := os.ReadDir(path)
+	for _, entry := range entries {
+		information, err := entry.Info()
+		if err != nil {
+			return err
+		}
+		if entry.Name() == backupName {
+			g.backupSize = information.Size()
+		} else {
+			g.logSize += information.Size()
+		}
+	}
+	return err
 }
 
 // closeLog does nothing for a nil generation.
@@ -135,6 +156,7 @@ func (g *generation) copyLog(ctx context.Context, cluster Cluster) (*pb.ReadLogS
 		if err := g.log.AppendSegment(segment.Span, response.Segment); err != nil {
 			return nil, err
 		}
+		g.logSize += int64(len(response.Segment))
 		if targetIndex == 0 {
 			targetIndex = response.ReleasedIndex
 		}
