@@ -9,7 +9,9 @@ import (
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/state"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/statetest"
+	"polaris.example/grantd/internal/wire"
 )
 
 // The clocks run a day ahead for three hours. The outcomes of the first two are reclaimed, and so are their audit records.
@@ -70,4 +72,40 @@ func TestLowerFloorLetsNoRepeatedImportReviveAGrant(t *testing.T) {
 	f.ExpectWrite("admin", f.NewImport("bob", statetest.ImportLifetime), statetest.Succeeded)
 	includeRevoked := func(request *pb.GrantRequest) { request.ImportOptions.IncludeRevokedSubjects = true }
 	f.ExpectWrite("admin", f.NewImport("carol", 48*time.Hour, includeRevoked), statetest.Succeeded)
+}
+
+// Under the wrong time the tokens count as expired, so later sign-outs delete their revocations.
+func TestLowerFloorRevivesNoSignedOutToken(t *testing.T) {
+	for _, format := range []migration.Format{migration.Format4, migration.LatestFormat} {
+		f := statetest.NewFixtureOfFormat(t, format)
+		f.ExpectWrite("admin", f.NewAuditRetention(3*time.Hour, 0), statetest.Succeeded)
+		newToken := func(lifetime time.Duration) *wire.Caller {
+			end := f.Now.Add(lifetime)
+			id := model.NewTokenID(end, []byte(f.NewID()))
+			return &wire.Caller{Subject: "alice", TokenId: id, IssuedUnixNanos: int64(f.Now), NotAfterUnixNanos: int64(end)}
+		}
+		signOut := func(token *wire.Caller) *wire.Caller {
+			f.ExpectWriteBy(token, f.ParseWrite(`revoke_token {token_id: %q}`, token.TokenId), statetest.Succeeded)
+			return token
+		}
+		// The audit log drops the first sign-out. The provider of the second token has the wrong time too.
+		signedOut, lastCorrectTime := []*wire.Caller{signOut(newToken(12 * time.Hour))}, f.Now
+		f.AdvanceTime(24 * time.Hour)
+		signedOut = append(signedOut, signOut(newToken(time.Hour)))
+		f.AdvanceTime(2 * time.Hour)
+		signOut(newToken(time.Hour))
+		f.Now = lastCorrectTime.Add(2 * time.Hour)
+
+		// The second restore lowers a floor that is only slightly ahead.
+		for range 2 {
+			f.RestoreState(lastCorrectTime)
+			f.AcceptGrantsAsRecovery()
+			signOut(newToken(time.Hour))
+			policy := f.Machine.GetSummary().Access
+			for _, token := range signedOut {
+				statetest.RequireReason(t, policy.AuthenticateByFloor(token, f.Now), apierror.Unauthenticated, "sign in again")
+				testutil.RequireEqual(t, "the token is valid", policy.IsCredentialValid(token, f.Now), false)
+			}
+		}
+	}
 }

@@ -54,8 +54,9 @@ func (r Restore) validateAgainst(summary *tables.Summary) error {
 }
 
 // Restore applies restore as the next entry, with the given hash, and returns the
-// number of grants that it ended. It is not replicated: other replicas copy the
-// result. Afterwards the Machine applies nothing more, because its index is stale.
+// number of grants that it ended. Unless it lowers the floor, a later restore can repeat it from
+// the log archive, so its result must be as deterministic and as stable across versions as that of Apply.
+// Afterwards the Machine applies nothing more, because its index is stale.
 func (m *Machine) Restore(restore Restore, hash [32]byte) (endedGrantCount int, err error) {
 	if err := restore.validateAgainst(m.GetSummary()); err != nil {
 		return 0, err

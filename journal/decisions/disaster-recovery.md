@@ -6,6 +6,8 @@ A backup is a state that lacks every later revocation. Putting it back must not 
 not let an operation run twice, and must not let a surviving old disk into the result. Separately, three wrong clocks can commit a
 floor in the future, after which every honest clock looks rolled back.
 
+[log-archive.md](log-archive.md) describes the log archive and the signatures that version 0.5.0 added to this design.
+
 The options below were compared by reasoning, except where a test or a measurement is named.
 
 ## What a backup is

@@ -101,7 +101,7 @@ func (o RestoreOptions) restoreDisk(l *loader, settings *config.Config, restore 
 	if err := o.checkLoadedState(loaded); err != nil {
 		return report, err
 	}
-	if restore.Nodes, err = o.selectNodes(settings, l.disk.GetMachine().GetSummary().Nodes); err != nil {
+	if restore.Nodes, err = o.selectNodes(settings, l.disk.GetMachine().GetSummary().Trust); err != nil {
 		return report, err
 	}
 	// A voter that was down while the clocks ran ahead has no floor to lower.

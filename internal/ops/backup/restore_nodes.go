@@ -10,6 +10,7 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/config"
+	"polaris.example/grantd/internal/model/trust"
 	"polaris.example/grantd/internal/pki"
 	"polaris.example/grantd/internal/protocol/membership"
 )
@@ -17,17 +18,18 @@ import (
 // NodesFromBackup is the RestoreOptions.NodesFrom that selects the backup's own node list.
 const NodesFromBackup = "backup"
 
-const nodesFromHint = "Restore all five voters with the same --nodes-from: a copy of the deployment directory's template.json, " +
+const nodesFromHint = "Restore every voter with the same --nodes-from: a copy of the deployment directory's template.json, " +
 	`or "backup" if no node has changed since the backup`
 
 func listVoters(nodes []*pb.Node) []*pb.Node {
 	return slices.DeleteFunc(slices.Clone(nodes), func(node *pb.Node) bool { return !node.GetVoter() })
 }
 
-// selectNodes returns the voters of the restored cluster. The cluster forms only if all five restores
-// select the same list, and that list has each voter's real keys and address. One voter cannot
-// tell whether its configuration or the backup is the newer, so it never chooses between them.
-func (o RestoreOptions) selectNodes(settings *config.Config, backupNodes []*pb.Node) ([]*pb.Node, error) {
+// selectNodes returns the voters of the restored cluster. The cluster forms only if all restores
+// select the same list, and that list has each voter's real keys and address. The voters' configurations
+// can differ in age, so it never chooses between a configuration and restored, the record in the restored state.
+func (o RestoreOptions) selectNodes(settings *config.Config, restored *pb.TrustRecord) ([]*pb.Node, error) {
+	backupNodes := restored.GetNodes()
 	nodes, source := backupNodes, "the backup"
 	switch o.NodesFrom {
 	case NodesFromBackup:
@@ -46,6 +48,9 @@ func (o RestoreOptions) selectNodes(settings *config.Config, backupNodes []*pb.N
 		if err := changed.Validate(); err != nil {
 			return nil, fmt.Errorf("%s: %w", o.NodesFrom, err)
 		}
+		if err := o.checkNoRetiredKey(&file, restored); err != nil {
+			return nil, err
+		}
 		nodes, source = changed.GetNodes(), o.NodesFrom
 	}
 	nodes = listVoters(nodes)
@@ -54,6 +59,26 @@ func (o RestoreOptions) selectNodes(settings *config.Config, backupNodes []*pb.N
 			settings.Node, source, err, nodesFromHint)
 	}
 	return nodes, nil
+}
+
+// checkNoRetiredKey refuses a file that precedes the last change of a voter, and has a key that the change removed.
+// A file with the new cluster's ID was written for this restore, so its keys are new ones.
+func (o RestoreOptions) checkNoRetiredKey(file *config.Config, restored *pb.TrustRecord) error {
+	saved, err := file.DecodeTrustRecord()
+	if err != nil || file.ClusterID == o.ClusterID || !trust.IsNewer(restored, saved) {
+		return err
+	}
+	for _, node := range listVoters(file.GetNodes()) {
+		present := trust.FindNode(restored, node.Name)
+		hasOtherKey := !trust.ContainsKey(present.GetPeerKeys(), node.PeerKeys[0]) ||
+			!trust.ContainsKey(present.GetWitnessKeys(), node.WitnessKeys[0])
+		if hasOtherKey && trust.FindMachine(restored, node.Name).GetLastChange().GetGeneration() > saved.GetGeneration() {
+			return fmt.Errorf("%s has a retired key of node %q, whose keys the cluster changed after that file was written. "+
+				"Use --nodes-from %s. If you have generated that key since the loss, set the file's cluster_id to %q",
+				o.NodesFrom, node.Name, NodesFromBackup, o.ClusterID)
+		}
+	}
+	return nil
 }
 
 func listChangedVoters(settings *config.Config, backupNodes []*pb.Node) (names []string) {

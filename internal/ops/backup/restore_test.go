@@ -12,6 +12,7 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/base/testutil"
+	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/replica/logarchive"
 	"polaris.example/grantd/internal/state/statetest"
 	"polaris.example/grantd/internal/storage"
@@ -82,6 +83,25 @@ func TestRestoreKeepsAuditRecordsThatHaveLeftTheState(t *testing.T) {
 	v.loseDisk()
 	v.restoreAndResume(v.newRestoreOptions("restored", directory))
 	v.requireCompleteAuditLog()
+}
+
+func TestRestoreRefusesANodeListWithAKeyThatTheLogRetired(t *testing.T) {
+	t.Parallel()
+	v, directory := newTestVoter(t, 1), t.TempDir()
+	v.followOnce(directory)
+	rotated := v.settings.GetNodes()[2]
+	rotated.PeerKeys = [][]byte{frozenSigner.GetPublicKey()}
+	result := v.applyWrite(statetest.NewCaller("admin"), v.builder.NewPutNode(rotated))
+	statetest.RequireReason(t, apierror.FromProto(result.Error), statetest.Succeeded)
+	v.followOnce(directory)
+	v.loseDisk()
+	options := v.newRestoreOptions("restored", directory)
+	v.requireRefusedRestore(options, `different keys or addresses for ["b1"]`)
+	options.NodesFrom = filepath.Join(string(v.files), "template.json")
+	v.requireRefusedRestore(options, `has a retired key of node "b1"`)
+	options.NodesFrom = NodesFromBackup
+	v.restoreAndResume(options)
+	statetest.RequireSameMessage(t, v.disk.GetMachine().GetSummary().Nodes[2], rotated)
 }
 
 func TestVotersThatRestoreOneInputShareTheirHistory(t *testing.T) {

@@ -37,6 +37,8 @@ type Policy struct {
 	// revokedTokens ascends by ID. Its array is shared with earlier copies unless ownsRevokedTokens.
 	revokedTokens     []RevokedToken
 	ownsRevokedTokens bool
+	// tokenCutoff is nil unless a restore has lowered the floor. See RaiseTokenCutoff.
+	tokenCutoff *wire.Caller
 	// authorityScopesByVoter has no empty value. It is replaced, never modified.
 	authorityScopesByVoter map[string][]*pb.AuthorityScope
 	// retiredAuthorities holds key fingerprints.
@@ -118,6 +120,9 @@ func (p *Policy) AuthenticateForRecovery(caller *wire.Caller, floor model.Time) 
 	if p.IsTokenRevoked(caller.GetTokenId()) {
 		return newRevokedTokenError(caller)
 	}
+	if p.precedesTokenCutoff(caller) {
+		return newTokenCutoffError(caller)
+	}
 	if model.Time(caller.GetNotAfterUnixNanos()) <= floor {
 		return NewExpiryError(caller)
 	}
@@ -135,7 +140,7 @@ func NewExpiryError(caller *wire.Caller) *apierror.Error {
 func (p *Policy) IsCredentialValid(caller *wire.Caller, instant model.Time) bool {
 	return model.Time(caller.GetNotAfterUnixNanos()) > instant && p.checkPresentUser(caller) == nil &&
 		!p.IsCertificateRevoked(caller.GetCertificateSerial(), caller.GetIssuerKeyFingerprints()...) &&
-		!p.IsAnyAuthorityRetired(caller.GetIssuerKeyFingerprints()) && !p.IsTokenRevoked(caller.GetTokenId())
+		!p.IsAnyAuthorityRetired(caller.GetIssuerKeyFingerprints()) && !p.IsTokenRevoked(caller.GetTokenId()) && !p.precedesTokenCutoff(caller)
 }
 
 // HasRole reports whether caller or one of its groups has role, or RoleAdmin. The recovery certificate has every role.

@@ -58,3 +58,25 @@ func (p *Policy) RemoveExpiredTokens(floor model.Time, maxCount int) []RevokedTo
 	p.revokedTokens = p.revokedTokens[len(removed):]
 	return removed
 }
+
+// RaiseTokenCutoff refuses every token that was issued at or before issuedAt and expires at or before expiresAt.
+// It returns the cutoff to store, which has only these two times, each merged with that of the previous cutoff.
+func (p *Policy) RaiseTokenCutoff(issuedAt, expiresAt model.Time) *wire.Caller {
+	p.tokenCutoff = &wire.Caller{
+		IssuedUnixNanos:   max(p.tokenCutoff.GetIssuedUnixNanos(), int64(issuedAt)),
+		NotAfterUnixNanos: max(p.tokenCutoff.GetNotAfterUnixNanos(), int64(expiresAt)),
+	}
+	return p.tokenCutoff
+}
+
+// precedesTokenCutoff counts a token without an issue time as issued before the cutoff.
+func (p *Policy) precedesTokenCutoff(caller *wire.Caller) bool {
+	return p.tokenCutoff != nil && caller.GetTokenId() != "" &&
+		caller.IssuedUnixNanos <= p.tokenCutoff.IssuedUnixNanos && caller.NotAfterUnixNanos <= p.tokenCutoff.NotAfterUnixNanos
+}
+
+func newTokenCutoffError(caller *wire.Caller) *apierror.Error {
+	return apierror.New(apierror.Unauthenticated,
+		`the token of %s has no "iat" after the correction of the cluster's time, so it may have been revoked; sign in again`,
+		model.Quote(caller.GetSubject()))
+}

@@ -4,16 +4,22 @@ import (
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/state/access"
 	"polaris.example/grantd/internal/state/keyspace"
+	"polaris.example/grantd/internal/wire"
 )
 
 // purgedTokensPerRevocation exceeds 1, so that expired tokens do not accumulate.
 const purgedTokensPerRevocation = 4
+
+var tokenCutoffKey = []byte{keyspace.PrefixMetadata, 't'}
 
 func newRevokedTokenKey(token access.RevokedToken) []byte {
 	return []byte(string(keyspace.PrefixRevokedToken) + token.ID + token.Revoker)
 }
 
 func (l loader) loadRevokedTokens(policy *access.Policy) {
+	if cutoff := (&wire.Caller{}); l.getValue(tokenCutoffKey, cutoff) {
+		policy.RaiseTokenCutoff(model.Time(cutoff.IssuedUnixNanos), model.Time(cutoff.NotAfterUnixNanos))
+	}
 	l.loadNames(keyspace.PrefixRevokedToken, func(name string) {
 		idLength := min(len(name), model.TokenIDLength)
 		policy.RevokeToken(access.RevokedToken{ID: name[:idLength], Revoker: name[idLength:]})
@@ -26,6 +32,10 @@ func (t *Transaction) RevokeToken(token access.RevokedToken) {
 	for _, expired := range policy.RemoveExpiredTokens(t.Summary.Floor, purgedTokensPerRevocation) {
 		t.deleteKey(newRevokedTokenKey(expired))
 	}
-	policy.RevokeToken(token)
+	t.putRevokedToken(token)
+}
+
+func (t *Transaction) putRevokedToken(token access.RevokedToken) {
+	t.getMutableAccess().RevokeToken(token)
 	t.putKey(newRevokedTokenKey(token))
 }
