@@ -31,8 +31,8 @@ const (
 	// TickInterval is the period of Node.Tick.
 	TickInterval = clock.TickInterval
 	// FlushInterval is the delay between Environment.StartCooldown and
-	// Node.EndCooldown. It limits the rate of log entries and
-	// on-demand rounds, while an idle replica still reacts at once.
+	// Node.EndCooldown. It limits the rate of log entries,
+	// while an idle replica still reacts at once.
 	FlushInterval = 8 * time.Millisecond
 )
 
@@ -59,8 +59,8 @@ type Environment interface {
 	SetNodes(nodes []*pb.Node)
 	// StartCooldown schedules one call of Node.EndCooldown.
 	StartCooldown()
-	// ScheduleFlush schedules one call of Node.Flush after delay.
-	ScheduleFlush(delay time.Duration)
+	// ScheduleEvent runs event on the Node's thread after delay, and then Node.Flush.
+	ScheduleEvent(delay time.Duration, event func())
 	// SetExitNotice has the witness pass notice to the other voters' ObserveExit once this process can answer no check. It may lose it.
 	SetExitNotice(notice *wire.ExitNotice)
 	// GetWitnessRunTime returns a clock that advances only while a witness process runs.

@@ -5,6 +5,7 @@ import (
 
 	"polaris.example/grantd/internal/protocol/exchange"
 	"polaris.example/grantd/internal/protocol/lease"
+	"polaris.example/grantd/internal/protocol/membership"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -57,7 +58,8 @@ func (m *raftMember) tickLeases() {
 		m.leases.ReturnLeases()
 	}
 	if n.tick%roundInterval == 0 {
-		m.sendRound()
+		m.leases.UpdateRoundPlan(n.tick)
+		m.sendRound(nil)
 		if m.consensus != nil {
 			m.consensus.SendDeferredAcknowledgement()
 		}
@@ -67,13 +69,11 @@ func (m *raftMember) tickLeases() {
 func (m *raftMember) flushLeases() {
 	n := m.node
 	hasConfirmedRound := m.leases.Flush(n.clocks.getLeaseClock(), exchange.Local{
-		Tick:           n.tick,
-		NodeCount:      len(n.nodes),
-		IsCheckReplica: m.isCheckReplica(),
-		RelayRaftID:    m.selectRelay(),
-		ReportLimit: n.parent.limitReport(
-			n.summary.Index,
-		),
+		Tick:             n.tick,
+		NodeCount:        len(n.nodes),
+		IsCheckReplica:   m.isCheckReplica(),
+		RelayRaftID:      m.selectRelay(),
+		ReportLimit:      n.parent.limitReport(n.summary.Index),
 		HasPendingWrites: !n.forwarder.IsIdle(),
 		Endorsement:      m.syncLeases.GetEndorsements().Release,
 	})
@@ -84,22 +84,23 @@ func (m *raftMember) flushLeases() {
 	m.restoreTrust()
 }
 
-func (m *raftMember) sendRequestedRound() bool {
-	if !m.node.views.IsRoundRequested() {
-		return false
+// sendRequestedRound sends a round if a call waits for one, unless the previous one is too recent.
+func (m *raftMember) sendRequestedRound() {
+	if n := m.node; n.roundRequests.TakeRequest(n.sentRound) {
+		recipients, interval := m.leases.PlanRequestedRound(n.environment.ReadClocks(), n.tick, n.GetView().GetProvenRound())
+		m.sendRound(recipients)
+		n.environment.ScheduleEvent(interval, n.roundRequests.EndPause)
 	}
-	m.sendRound()
-	return true
 }
 
-func (m *raftMember) sendRound() {
+func (m *raftMember) sendRound(recipients membership.Values) {
 	n := m.node
 	// A call that can count this round has arrived before the nonce exists, so no memory image contains the nonce without the call.
 	n.views.CloseRound(n.sentRound + 1)
 	nonce := n.environment.DrawNonce()
 	isClockValid := n.clocks.getClockFailure() == nil && !n.stopping
 	cluster := n.getCluster()
-	n.sentRound = m.leases.SendRound(n.environment.ReadClocks(), nonce, &wire.LeaseRequest{
+	n.sentRound = m.leases.SendRound(n.environment.ReadClocks(), nonce, recipients, &wire.LeaseRequest{
 		LeaseRequested:           isClockValid && m.isServing() && !n.config.DisableLeases,
 		ClockValid:               isClockValid,
 		LeaderCostNanos:          int64(cluster.GetLeaderCost(m.hasQuorum())),

@@ -64,6 +64,8 @@ type NodeOptions struct {
 	Environment Environment
 	// Disk must have been opened with state.Options.Incarnation set to Incarnation.
 	Disk *storage.Disk
+	// RoundRequests is nil unless a check process requests rounds too.
+	RoundRequests *check.RoundRequests
 	// Incarnation is nonzero, and random for each process start.
 	Incarnation uint64
 	// Links is what Environment.WriteLinks left in the witness page.
@@ -110,7 +112,8 @@ type Node struct {
 	stopping bool
 	driver   *recoveryDriver
 	// member is nil unless the replica has a Raft ID.
-	member *raftMember
+	member        *raftMember
+	roundRequests *check.RoundRequests
 	// sentRound is the highest lease round of this process.
 	sentRound uint64
 	parent    Parent
@@ -147,7 +150,8 @@ func NewNode(options NodeOptions) *Node {
 		peers:        peers.Table{},
 		forwarder:    forwarder.New(options.Incarnation),
 	}
-	n.Checker, n.views = check.NewChecker(options.Environment.ReadClocks)
+	n.roundRequests = cmp.Or(options.RoundRequests, &check.RoundRequests{})
+	n.Checker, n.views = check.NewChecker(options.Environment.ReadClocks, n.roundRequests)
 	n.parent.node = n
 	n.diskWork = localdisk.NewScheduler(n.disk, n.tick)
 	n.driver, n.trust = newRecoveryDriver(n), newTrustDriver(n)
@@ -212,7 +216,7 @@ func (n *Node) EndCooldown() { n.isFlushRateLimited = false }
 func (n *Node) requestWakeup(now, at time.Duration) {
 	if n.wakeupAt <= now || at < n.wakeupAt {
 		n.wakeupAt = at
-		n.environment.ScheduleFlush(at - now + (at-now)/timerMarginDivisor)
+		n.environment.ScheduleEvent(at-now+(at-now)/timerMarginDivisor, func() {})
 	}
 }
 

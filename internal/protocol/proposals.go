@@ -32,7 +32,7 @@ func (l *leadership) handleProposal(from exchange.Identity, proposal *wire.Propo
 		return
 	}
 	if l.node.clocks.mayFreeze() && !writekind.AreRevocations(proposal.Writes) {
-		l.node.views.RequestNextRound()
+		l.node.RequestRound(l.node.sentRound + 1)
 	}
 	l.scheduleReceipt(scheduledReceipt{raftID: from.RaftID, originIncarnation: proposal.OriginIncarnation, requestID: proposal.RequestId})
 }

@@ -200,16 +200,10 @@ func (m *raftMember) flushPendingWork() {
 		m.consensus.ProcessReady()
 	}
 	m.flushLeases()
-	if m.node.isFlushRateLimited {
-		return
-	}
-	sequenced := m.isLeader() && m.leadership.appendEntry()
-	if sequenced {
+	if !m.node.isFlushRateLimited && m.isLeader() && m.leadership.appendEntry() {
 		m.consensus.ProcessReady()
-	}
-	requested := m.sendRequestedRound()
-	if sequenced || requested {
 		m.node.isFlushRateLimited = true
 		m.node.environment.StartCooldown()
 	}
+	m.sendRequestedRound()
 }

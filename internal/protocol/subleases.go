@@ -47,7 +47,7 @@ func (p *Parent) OfferSublease(isRequested bool) *sublease.Offer {
 			MaxFinalExpiry: view.MaxFinalExpiry,
 		}
 		p.ledger.AddPromise(p.node.clocks.timebases.GetDeadline(p.node.clocks.getLeaseClock(), duration), view.Summary.Index, offer.Terms)
-		p.node.environment.ScheduleFlush(duration + duration/timerMarginDivisor)
+		p.node.environment.ScheduleEvent(duration+duration/timerMarginDivisor, func() {})
 	}
 	return offer
 }

@@ -56,10 +56,10 @@ func (r *Replica) Read(ctx context.Context, caller *wire.Caller, query func(*que
 	}
 }
 
-// RequestRound makes the replica send round ahead of its timer, unless that has been sent. It does not block.
-func (r *Replica) RequestRound(round uint64) {
+// requestRound makes the replica send round ahead of its timer, unless that has been sent. It does not block.
+func (r *Replica) requestRound(round uint64) {
 	if r.node.RequestRound(round) {
-		go r.runEvent(func() {})
+		go r.flushNode()
 	}
 }
 

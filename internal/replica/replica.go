@@ -65,7 +65,7 @@ type Options struct {
 type CheckProcess interface {
 	NewIndex() *index.Index
 	ShareView(view *protocol.View, clocks witness.ClockMapping)
-	SetRoundRequester(requestRound func(round uint64))
+	ShareRoundRequests(flush func()) *check.RoundRequests
 	GetCheckCount(kind freshness.ProofKind) uint64
 }
 
@@ -129,7 +129,7 @@ func Start(options Options) (*Replica, error) {
 
 	r := &Replica{witness: options.Witness, markFile: options.MarkFile, disk: disk, logger: options.Logger, archive: options.Archive}
 	r.ctx, r.cancel = context.WithCancelCause(context.Background())
-	r.waiters = waiters.NewSet(func() check.WaitState { return r.node.GetView().GetWaitState() }, r.RequestRound)
+	r.waiters = waiters.NewSet(func() check.WaitState { return r.node.GetView().GetWaitState() }, r.requestRound)
 	// Messages that arrive before the Node exists wait here.
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -144,13 +144,16 @@ func Start(options Options) (*Replica, error) {
 	}
 	r.cooldown = time.AfterFunc(protocol.FlushInterval, func() { r.runEvent(func() { r.node.EndCooldown() }) })
 	savedMark := options.MarkFile.ResolveInitialMark(membership.FindNode(disk.GetMachine().GetSummary().Nodes, options.Node).GetPeerKeys())
+	var roundRequests *check.RoundRequests
+	if options.CheckProcess != nil {
+		roundRequests = options.CheckProcess.ShareRoundRequests(r.flushNode)
+	}
 	r.node = protocol.NewNode(protocol.NodeOptions{
 		Config: options.Config, Environment: processEnvironment{r}, Disk: disk, Links: options.Witness.ReadLinks(),
-		Incarnation: incarnation, Mark: mark, SavedMark: savedMark, Random: random, Verify: evidence.VerifyEd25519,
+		Incarnation: incarnation, Mark: mark, SavedMark: savedMark, Random: random, Verify: evidence.VerifyEd25519, RoundRequests: roundRequests,
 	})
 	if options.CheckProcess != nil {
 		r.checkProcess = options.CheckProcess
-		r.checkProcess.SetRoundRequester(r.RequestRound)
 		r.node.ShareViews(func(view *protocol.View) { r.checkProcess.ShareView(view, r.witness.GetClockMapping()) })
 	}
 	r.node.Flush()
@@ -182,6 +185,8 @@ func (r *Replica) runEvent(event func()) bool {
 	}
 	return true
 }
+
+func (r *Replica) flushNode() { r.runEvent(func() {}) }
 
 func (r *Replica) runTicker() {
 	ticker := time.NewTicker(protocol.TickInterval)
@@ -226,8 +231,8 @@ func (e processEnvironment) SetNodes(nodes []*pb.Node) { e.transport.SetNodes(no
 func (e processEnvironment) StartCooldown()            { e.cooldown.Reset(protocol.FlushInterval) }
 func (e processEnvironment) Halt(err error)            { e.cancel(err) }
 
-func (e processEnvironment) ScheduleFlush(delay time.Duration) {
-	time.AfterFunc(delay, func() { e.runEvent(func() {}) })
+func (e processEnvironment) ScheduleEvent(delay time.Duration, event func()) {
+	time.AfterFunc(delay, func() { e.runEvent(event) })
 }
 
 func (e processEnvironment) WriteMark(mark []byte, commit model.LogPosition) error {

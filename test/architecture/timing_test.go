@@ -43,6 +43,11 @@ var timingRules = []struct{ inequality, reason string }{
 	{"toDuration(relay.relayTimeout) + 2*exchange.maxTimedDelay < lease.maxLag", "a dead relay costs its check replicas no lease"},
 	{"protocol.roundInterval < relay.relayTimeout", "a live relay always has a recent reply"},
 	{"lease.MaxHonoredDuration < lease.initialBackoff", "a back-off outlasts the lease that caused it"},
+	{
+		"2*lease.mayFreezeHeldDuration < lease.retainedRoundCount*exchange.minRequestInterval",
+		"a holder remembers the round of every reply that can still give it a lease",
+	},
+	{"2*protocol.roundInterval < exchange.replyTimeout", "one lost reply removes no voter from the nearest quorum"},
 	{"protocol.FlushInterval < clock.TickInterval", "a cooldown ends before the next tick"},
 
 	// A replica refuses checks before they would be late, and no sooner.

@@ -50,3 +50,35 @@ func TestCheckProcessRefusesAnExpiredCredential(t *testing.T) {
 		s.runFor(time.Second)
 	}
 }
+
+func TestCheckProcessDecidesAfterAQuorumRound(t *testing.T) {
+	s := newScenario(t, Options{MayFreeze: true})
+	m := s.getMachine("c1")
+	s.requireGrant(m, time.Hour)
+	m.process.renewRights(newCaller(adminSubject))
+	s.streamChecks([]*machine{m}, time.Second, s.expectAllowed, modeStream)
+	s.runFor(2 * time.Second)
+	if count := s.counts["path: attempt forwarded by the check process"]; count > 0 ||
+		s.counts["path: check answered by the check process"] == 0 {
+		t.Errorf("the check process forwarded %d attempts, expected that it decides every check", count)
+	}
+	if status := m.getStatus(); status.LeaseCheckCount != 0 || status.QuorumCheckCount != 100 {
+		t.Errorf("%d checks used a lease and %d a quorum round, expected 0 and 100", status.LeaseCheckCount, status.QuorumCheckCount)
+	}
+}
+
+func TestCheckProcessOfAPausedResumableReplicaAnswersNothing(t *testing.T) {
+	s := newScenario(t, Options{MayFreeze: true})
+	writer, paused := s.getMachine("a1"), s.getMachine("c1")
+	target := s.requireGrant(writer, time.Hour)
+	paused.process.renewRights(newCaller(adminSubject))
+	resume := pauseReplicaAlone(paused)
+	s.streamChecks([]*machine{paused}, 3*time.Second, func(m *machine, check protocol.Check) {
+		if m.process.paused {
+			s.expectUndecided(m, check)
+		}
+	}, modeStream)
+	s.requireRevoke(writer, target)
+	resume()
+	s.runFor(4 * time.Second)
+}

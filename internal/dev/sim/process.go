@@ -290,8 +290,8 @@ func (p *process) StartCooldown() {
 	p.cluster.scheduleEvent(protocol.FlushInterval+p.extraCooldown, func() { p.postEvent(p.node.EndCooldown) })
 }
 
-func (p *process) ScheduleFlush(delay time.Duration) {
-	p.cluster.scheduleEvent(delay, func() { p.postEvent(func() {}) })
+func (p *process) ScheduleEvent(delay time.Duration, event func()) {
+	p.cluster.scheduleEvent(delay, func() { p.postEvent(event) })
 }
 
 func (p *process) SetExitNotice(notice *wire.ExitNotice) { p.exitNotice = notice }

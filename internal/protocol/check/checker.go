@@ -10,10 +10,10 @@ import (
 
 // Checker answers the checks and reads of a replica from the latest View. It is safe for concurrent use.
 type Checker struct {
-	readClocks       func() clock.Reading
-	view             atomic.Pointer[View]
-	isRoundRequested atomic.Bool
-	counts           freshness.Counts
+	readClocks func() clock.Reading
+	view       atomic.Pointer[View]
+	requests   *RoundRequests
+	counts     freshness.Counts
 }
 
 // GetView returns the latest View.
@@ -31,9 +31,9 @@ func (c *Checker) ObserveCaller(timebase *clock.CallerTimebase, stamp int64) clo
 }
 
 // RequestRound asks for round ahead of the timer, unless it has been sent. It reports
-// whether the caller must arrange a Flush of the replica; if not, none is needed or one is already due.
+// whether the caller must arrange a Flush of the replica.
 func (c *Checker) RequestRound(round uint64) bool {
-	return round > c.GetView().SentRound && !c.isRoundRequested.Load() && !c.isRoundRequested.Swap(true)
+	return c.requests.RequestRound(round, c.GetView().SentRound)
 }
 
 // GetReadiness returns nil if clients should send checks here.
@@ -56,8 +56,8 @@ type Publisher struct {
 }
 
 // NewChecker returns a Checker that is usable after the first call of PublishView. readClocks must be safe for concurrent use.
-func NewChecker(readClocks func() clock.Reading) (*Checker, *Publisher) {
-	checker := &Checker{readClocks: readClocks}
+func NewChecker(readClocks func() clock.Reading, requests *RoundRequests) (*Checker, *Publisher) {
+	checker := &Checker{readClocks: readClocks, requests: requests}
 	return checker, &Publisher{checker: checker}
 }
 
@@ -79,16 +79,8 @@ func (p *Publisher) ShareViews(share func(*View)) {
 	share(p.checker.GetView())
 }
 
-// IsRoundRequested reports whether a call waits for a round that has not been sent.
-func (p *Publisher) IsRoundRequested() bool { return p.checker.isRoundRequested.Load() }
-
-// RequestNextRound makes IsRoundRequested true.
-func (p *Publisher) RequestNextRound() { p.checker.isRoundRequested.Store(true) }
-
 // CloseRound makes every call that arrives from now on wait for a later round than round.
 func (p *Publisher) CloseRound(round uint64) {
-	// In the other order, the request of a call that has seen the new view could be lost.
-	p.checker.isRoundRequested.Store(false)
 	view := *p.checker.GetView()
 	view.SentRound = round
 	p.PublishView(&view)

@@ -135,7 +135,7 @@ func (v *View) awaitsNarrowerInterval(check *Check, interval model.Interval) boo
 		return false
 	}
 	check.Progress.narrowingRound = cmp.Or(check.Progress.narrowingRound, v.SentRound+1)
-	return v.getProvenRound() < check.Progress.narrowingRound
+	return v.GetProvenRound() < check.Progress.narrowingRound
 }
 
 // confirmChecks makes final the provisional decisions that still hold under after, and reports whether all checks are decided.

@@ -35,7 +35,7 @@ func (v *View) selectProofKind(
 	stamp *clock.Stamp,
 	now clock.Reading,
 ) (kind freshness.ProofKind, unobserved time.Duration) {
-	if v.getProvenRound() >= arrived.firstRound {
+	if v.GetProvenRound() >= arrived.firstRound {
 		return freshness.QuorumRound, 0
 	}
 	if isUsable, unobserved := v.evaluateLease(stamp, now); isUsable {

@@ -77,8 +77,8 @@ func (v *View) GetRefusal() *apierror.Error { return v.Refusal }
 // GetFailure returns why no check can be decided, or nil.
 func (v *View) GetFailure() *apierror.Error { return cmp.Or(v.Refusal, v.ClockFailure, v.Delay) }
 
-// getProvenRound returns the newest round that confirms both the state and the clock estimate.
-func (v *View) getProvenRound() uint64 { return min(v.ConfirmedRound, v.Estimate.GetRound()) }
+// GetProvenRound returns the newest round that confirms both the state and the clock estimate.
+func (v *View) GetProvenRound() uint64 { return min(v.ConfirmedRound, v.Estimate.GetRound()) }
 
 // GetAnchorRound returns the round before which the clock of a caller or an agent needs its anchor.
 func (v *View) GetAnchorRound() uint64 { return min(v.LeaseRound, v.Estimate.GetRound()) }

@@ -24,7 +24,7 @@ type WaitState struct {
 // GetWaitState returns the WaitState of v.
 func (v *View) GetWaitState() WaitState {
 	return WaitState{
-		HasRefusal: v.Refusal != nil, HasFailure: v.GetFailure() != nil, ProvenRound: v.getProvenRound(), ReleasedIndex: v.ReleasedIndex,
+		HasRefusal: v.Refusal != nil, HasFailure: v.GetFailure() != nil, ProvenRound: v.GetProvenRound(), ReleasedIndex: v.ReleasedIndex,
 	}
 }
 

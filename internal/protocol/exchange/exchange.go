@@ -91,6 +91,10 @@ type Exchange struct {
 	relayed     relay.Progress
 	timing      reportTiming
 	lag         applyLag
+	roundPlan   roundPlan
+	// Until broadcastUntil, a requested round goes to all voters unless the previous one did, which hasBroadcast records.
+	broadcastUntil clock.Ticks
+	hasBroadcast   bool
 
 	// Each is at most the applied index, and acknowledgedIndex <= releasedIndex.
 	reportedIndex, clearedIndex, releasedIndex, acknowledgedIndex uint64

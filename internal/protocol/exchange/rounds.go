@@ -11,16 +11,18 @@ import (
 	"polaris.example/grantd/internal/wire"
 )
 
-// SendRound adds the round ID, the durations and the progress to request, sends it to every voter, and returns the round.
-func (e *Exchange) SendRound(now clock.Reading, nonce uint64, request *wire.LeaseRequest) (round uint64) {
+// SendRound adds the round ID, the durations and the progress to request, sends it, and returns the round.
+// recipients has the Raft IDs of the voters that get it, or is nil for all voters.
+func (e *Exchange) SendRound(now clock.Reading, nonce uint64, recipients membership.Values, request *wire.LeaseRequest) (round uint64) {
 	round, request.Round = e.holder.StartRound(now, nonce)
 	request.ExitGraceNanos = int64(sublease.MaxDuration)
 	request.HonoredNanos = int64(e.durations.Honored)
 	request.Progress = e.getProgress()
+	request.QuorumRoundTripNanos = int64(e.roundPlan.quorumRoundTrip)
 	request.CommitTiming = e.timing.commit
 	body := &wire.Envelope_LeaseRequest{LeaseRequest: request}
 	for _, member := range e.applied.Membership.Members {
-		if member.Role != wire.Member_LEARNER {
+		if member.Role != wire.Member_LEARNER && (recipients == nil || recipients[member.RaftId] != 0) {
 			e.effects.Send(member.Node, member.RaftId, &wire.Envelope{Body: body})
 		}
 	}

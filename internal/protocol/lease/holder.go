@@ -10,7 +10,7 @@ const (
 	// rate of rounds it spans more than a lease.
 	retainedRoundCount = 256
 	// nonceBitCount is the number of low bits of a round ID that are random. The 36 bits above
-	// them hold the round, which suffices for one process to send 145 rounds a second for 15 years.
+	// them hold the round, which suffices for one process to send 270 rounds a second for 8 years.
 	nonceBitCount = 28
 )
 
@@ -135,8 +135,19 @@ func (h *Holder) GetProvenRound(quorum membership.Quorum) (round, barrierIndex u
 // GetLease returns the round from whose sending a majority of leases runs, or round 0.
 func (h *Holder) GetLease(quorum membership.Quorum) (round uint64, sentAt clock.Reading) {
 	round = quorum.GetEndorsedValue(h.leaseRounds, h.confirmed.endorsements)
-	if sent := h.sent[round%retainedRoundCount]; sent.id>>nonceBitCount == round {
-		return round, sent.sentAt
+	if sentAt, isSent := h.GetSentAt(round); isSent {
+		return round, sentAt
 	}
 	return 0, clock.Reading{}
+}
+
+// GetSentAt returns when round was sent, or false if this holder has not sent it recently.
+func (h *Holder) GetSentAt(round uint64) (sentAt clock.Reading, isSent bool) {
+	sent := h.sent[round%retainedRoundCount]
+	return sent.sentAt, round != 0 && sent.id>>nonceBitCount == round
+}
+
+// IsQuorum reports whether replies from the grantors with a nonzero value would prove a round, given their latest endorsements.
+func (h *Holder) IsQuorum(quorum membership.Quorum, grantors membership.Values) bool {
+	return quorum.GetEndorsedValue(grantors, h.proven.endorsements) != 0
 }

@@ -28,9 +28,11 @@ type Peer struct {
 	// MinRound is the first lease round after the node's machine or address changed.
 	MinRound uint64
 	// MaxRoundTrip is the node's longest round trip to a voter; 0 if it does not time its reports.
-	MaxRoundTrip  time.Duration
-	SubleaseDelay time.Duration
-	LeaderCost    time.Duration
+	MaxRoundTrip time.Duration
+	// QuorumRoundTrip is its round trip to its nearest quorum, or 0.
+	QuorumRoundTrip time.Duration
+	SubleaseDelay   time.Duration
+	LeaderCost      time.Duration
 	// UnlinkedVoters and IsOutsideConnectedMajority describe the node's links, as in wire.LeaseRequest.
 	UnlinkedVoters             []string
 	IsOutsideConnectedMajority bool
@@ -75,6 +77,7 @@ func (p *Peer) HasRoundTrip(now clock.Ticks) bool {
 // ObserveRequest records the hints in the node's lease request.
 func (p *Peer) ObserveRequest(now clock.Ticks, request *wire.LeaseRequest) {
 	p.ClockValidAt, p.LeaderCost = 0, time.Duration(request.LeaderCostNanos)
+	p.QuorumRoundTrip = time.Duration(request.QuorumRoundTripNanos)
 	p.RelayRaftID, p.CommitTiming = request.RelayRaftId, request.CommitTiming
 	p.UnlinkedVoters, p.IsOutsideConnectedMajority = request.UnlinkedVoters, request.OutsideConnectedMajority
 	if request.ClockValid {

@@ -23,7 +23,7 @@ type Host struct {
 	pageMemory   *sharedmemory.Memory
 	page         *page
 	logger       *slog.Logger
-	requestRound func(round uint64)
+	flushReplica func()
 	// view is the one in page.
 	view atomic.Pointer[check.View]
 	// state and failure are those in page. They belong to ShareView.

@@ -67,9 +67,8 @@ type page struct {
 	failure sharedmemory.Value[encodedError]
 
 	// The child writes the remaining fields.
-	checkCounts freshness.Counts
-	// requestedRound is the highest round that a check has waited for.
-	requestedRound atomic.Uint64
+	checkCounts   freshness.Counts
+	roundRequests check.RoundRequests
 	// needsSignal asks for a signal at the next change of the check.WaitState. The replica clears it.
 	needsSignal atomic.Bool
 }

@@ -1,6 +1,10 @@
 package checkprocess
 
-import "net"
+import (
+	"net"
+
+	"polaris.example/grantd/internal/protocol/check"
+)
 
 // The two processes wake each other by writing one byte to signalSocket, and keep the news itself in the page.
 // Each writes only after the other has acted on the previous byte, or a round has passed, so no write blocks.
@@ -16,17 +20,11 @@ func waitForSignal(socket net.Conn, buffer []byte) (isOpen bool) {
 
 const signalBufferBytes = 64
 
-// requestRound asks the replica to send round, unless it has been sent or requested. All waiting checks thus share one signal.
+// requestRound asks the replica to send round, unless it has been sent or requested.
 func (b *Backend) requestRound(round uint64) {
-	for {
-		previous := b.page.requestedRound.Load()
-		if round <= previous {
-			return
-		}
-		if b.page.requestedRound.CompareAndSwap(previous, round) {
-			sendSignal(b.signals)
-			return
-		}
+	// Without the sent round, a periodic round can cause one needless signal.
+	if b.page.roundRequests.RequestRound(round, 0) {
+		sendSignal(b.signals)
 	}
 }
 
@@ -47,12 +45,15 @@ func (h *Host) signalViewChange() {
 	}
 }
 
-// SetRoundRequester names the function that asks the replica for a round. It must be called before Run.
-func (h *Host) SetRoundRequester(requestRound func(round uint64)) { h.requestRound = requestRound }
+// ShareRoundRequests returns the requests of the children, which call flush to wake the replica. It must be called before Run.
+func (h *Host) ShareRoundRequests(flush func()) *check.RoundRequests {
+	h.flushReplica = flush
+	return &h.page.roundRequests
+}
 
-// serveRoundRequests passes the requests of one child to the replica, until signals is closed.
+// serveRoundRequests wakes the replica at each signal of one child, until signals is closed.
 func (h *Host) serveRoundRequests(signals net.Conn) {
 	for buffer := make([]byte, signalBufferBytes); waitForSignal(signals, buffer); {
-		h.requestRound(h.page.requestedRound.Load())
+		h.flushReplica()
 	}
 }
