@@ -6,11 +6,13 @@ import (
 	"slices"
 	"strings"
 
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/reflect/protoregistry"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/writekind"
 )
 
@@ -21,11 +23,13 @@ func (c *Client) CallMethod(ctx context.Context, fullMethodName string, request 
 	if err != nil {
 		return nil, err
 	}
+	// A decoded request has nil actions also for an empty list, so only the gateway's caller can confirm that it has omitted them.
+	if len(metadata.ValueFromIncomingContext(ctx, model.RefusesEmptyActionsHeader)) > 0 {
+		ctx = confirmOmittedActions(ctx)
+	}
 	switch request := request.(type) {
 	case *pb.BatchWriteRequest:
-		return c.BatchWrite(ctx, request)
-	case *pb.RequestAccessRequest:
-		return c.RequestAccess(ctx, request)
+		return c.runBatchWrite(ctx, request)
 	case *pb.QueryAuditRequest:
 		return c.QueryAudit(ctx, request)
 	case *pb.ExportAuditRequest:

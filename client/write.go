@@ -137,6 +137,10 @@ func (c *Client) runWrite(ctx context.Context, write *pb.Write) (*pb.WriteResult
 // An error return means that no write has a result. If its reason is
 // [ReasonOutcomeUnknown], pass the same request again.
 func (c *Client) BatchWrite(ctx context.Context, request *pb.BatchWriteRequest) (*pb.BatchWriteResponse, error) {
+	return c.runBatchWrite(confirmOmittedActions(ctx), request)
+}
+
+func (c *Client) runBatchWrite(ctx context.Context, request *pb.BatchWriteRequest) (*pb.BatchWriteResponse, error) {
 	queueLength := c.getBatchedCount(request).Load() + int64(len(request.GetWrites()))
 	ctx, cancel := applyDefaultTimeout(ctx, c.config.CallTimeout+time.Duration(queueLength)*batchWriteDelayPerItem)
 	defer cancel()
@@ -155,7 +159,7 @@ func (c *Client) BatchWrite(ctx context.Context, request *pb.BatchWriteRequest) 
 	}
 	retry := failover{router: &c.router}
 	for {
-		outcome := c.sendBatch(confirmOmittedActions(ctx), remaining)
+		outcome := c.sendBatch(ctx, remaining)
 		if outcome.err != nil && (len(remaining) == 0 || *remaining[0].result == nil) {
 			return nil, wrapContextError(ctx, getBatchError(outcome))
 		}

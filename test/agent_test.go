@@ -12,12 +12,15 @@ import (
 	"syscall"
 	"testing"
 
+	"google.golang.org/grpc/metadata"
+
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/client"
 	"polaris.example/grantd/internal/agent"
 	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/dev/apiclient"
 	"polaris.example/grantd/internal/dev/devcluster"
+	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/model/writekind"
 	"polaris.example/grantd/internal/server/httpapi"
@@ -151,4 +154,26 @@ func TestAgentOnLoopbackHasOnlyItsOwnAuthority(t *testing.T) {
 	if log := testutil.ReadFile(t, filepath.Join(directory, "decisions")); !strings.Contains(log, fmt.Sprintf(`"uid:%d"`, os.Geteuid())) {
 		t.Errorf("the decision log is %q, expected a check of this user", log)
 	}
+}
+
+func TestAgentPassesOnWhetherActionsWereOmittedOnPurpose(t *testing.T) {
+	const name = "agent-actions"
+	cluster, ctx := harness.GetSharedCluster(t), harness.NewContext(t)
+	started := harness.StartAgent(t, cluster, "requester", "a")
+	harness.RequireCommand(t, "entitlement", "create", name, "read", name, "--requester", "agent:requester", "--approvals", "0",
+		"--directory", cluster.Directory)
+	request, elevation := &pb.RequestAccessRequest{Entitlement: name, Justification: "test"}, pb.NewElevationServiceClient(started.GRPC)
+	_, err := elevation.RequestAccess(ctx, request)
+	expectFailure(t, apierror.From(err), apierror.InvalidArgument)
+	batch, err := pb.NewPermissionServiceClient(started.GRPC).BatchWrite(ctx,
+		&pb.BatchWriteRequest{Writes: []*pb.Write{{Operation: &pb.Write_RequestAccess{RequestAccess: request}}}})
+	harness.RequireNoError(t, err)
+	expectFailure(t, apierror.FromProto(batch.Results[0].Error), apierror.InvalidArgument)
+
+	harness.RequireNoError(t, started.JSON.CallMethod(ctx, "RequestAccess", request, &pb.WriteResult{}))
+	_, err = elevation.RequestAccess(metadata.AppendToOutgoingContext(ctx, model.RefusesEmptyActionsHeader, "true"), request)
+	harness.RequireNoError(t, err)
+	request.AllActions = true
+	_, err = elevation.RequestAccess(ctx, request)
+	harness.RequireNoError(t, err)
 }

@@ -13,6 +13,7 @@ Protobuf encodes an empty list like an omitted one, which asked for the whole en
 | Send a header, and let the server clear the field of other callers | Chosen. The logged request is the same through every interface and version. |
 
 The rule starts with format 5, so that clients of version 0.4.0 work during the rolling upgrade.
+The first version missed the agent, whose SDK confirmed every forwarded request. It now forwards its caller's field or header. A node of version 0.4.0 that gets the field still logs it.
 
 ## A bundle that grows during its request
 
