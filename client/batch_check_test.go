@@ -13,6 +13,7 @@ import (
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/client"
 	"polaris.example/grantd/internal/base/testutil"
+	"polaris.example/grantd/internal/model/apierror"
 )
 
 // Explain lists the grant that Check names and, for user:renewed, a second one that lasts a day.
@@ -118,51 +119,76 @@ func TestBatchCheckAllowsAfterSlowExplains(t *testing.T) {
 	const stallCount, stallDuration = 2, 400 * time.Millisecond
 	for name, batchDelay := range map[string]time.Duration{"fast batch": 0, "slow batch": stallDuration} {
 		t.Run(name, func(t *testing.T) {
-			cluster := newFakeCluster(t)
-			a1 := cluster.addReplica("a1")
-			var explainCount atomic.Int64
-			a1.onExplain = func() error {
-				if explainCount.Add(1) <= stallCount {
-					time.Sleep(stallDuration)
+			runWithFakeTime(t, func(t *testing.T, cluster *fakeCluster) {
+				a1 := cluster.addReplica("a1")
+				var explainCount atomic.Int64
+				a1.onExplain = func() error {
+					if explainCount.Add(1) <= stallCount {
+						time.Sleep(stallDuration)
+					}
+					return nil
 				}
-				return nil
-			}
-			// The batch names a grant that expires at once, and each slow Explain one that expires sooner than its stall.
-			a1.editResult = func(result *pb.CheckStreamResult) {
-				if count := explainCount.Load(); count == 0 {
-					result.ExpiresAtUnixNanos = time.Now().UnixNano()
-					time.Sleep(batchDelay)
-				} else if count <= stallCount {
-					result.ExpiresAtUnixNanos = time.Now().Add(stallDuration / 2).UnixNano()
+				// The batch names a grant that expires at once, and each slow Explain one that expires sooner than its stall.
+				a1.editResult = func(result *pb.CheckStreamResult) {
+					if count := explainCount.Load(); count == 0 {
+						result.ExpiresAtUnixNanos = time.Now().UnixNano()
+						time.Sleep(batchDelay)
+					} else if count <= stallCount {
+						result.ExpiresAtUnixNanos = time.Now().Add(stallDuration / 2).UnixNano()
+					}
 				}
-			}
-			decisions, err := cluster.newReadyClient().BatchCheck(t.Context(), []client.Query{aliceQuery})
-			testutil.RequireNoError(t, err)
-			testutil.RequireEqual(t, "reason", decisions[0].Reason, client.Allowed)
+				decisions, err := cluster.newReadyClient().BatchCheck(t.Context(), []client.Query{aliceQuery})
+				testutil.RequireNoError(t, err)
+				testutil.RequireEqual(t, "reason", decisions[0].Reason, client.Allowed)
+			})
 		})
 	}
 }
 
 func TestBatchCheckFindsARenewalDuringAStalledResponse(t *testing.T) {
-	cluster := newFakeCluster(t)
-	var resultCount atomic.Int64
-	cluster.addReplica("a1").editResult = func(result *pb.CheckStreamResult) {
-		if count := resultCount.Add(1); count <= 2 {
-			result.ExpiresAtUnixNanos = time.Now().UnixNano()
-			time.Sleep(time.Duration(count-1) * 400 * time.Millisecond)
+	runWithFakeTime(t, func(t *testing.T, cluster *fakeCluster) {
+		var resultCount atomic.Int64
+		cluster.addReplica("a1").editResult = func(result *pb.CheckStreamResult) {
+			if count := resultCount.Add(1); count <= 2 {
+				result.ExpiresAtUnixNanos = time.Now().UnixNano()
+				time.Sleep(time.Duration(count-1) * 400 * time.Millisecond)
+			}
 		}
-	}
-	decisions, err := cluster.newReadyClient().BatchCheck(t.Context(), []client.Query{aliceQuery})
-	testutil.RequireNoError(t, err)
-	testutil.RequireEqual(t, "reason", decisions[0].Reason, client.Allowed)
+		decisions, err := cluster.newReadyClient().BatchCheck(t.Context(), []client.Query{aliceQuery})
+		testutil.RequireNoError(t, err)
+		testutil.RequireEqual(t, "reason", decisions[0].Reason, client.Allowed)
+	})
 }
 
 func TestBatchCheckEndsIfAnAllowExpiresDuringEachSlowCall(t *testing.T) {
+	runWithFakeTime(t, func(t *testing.T, cluster *fakeCluster) {
+		cluster.addReplica("a1").editResult = func(result *pb.CheckStreamResult) {
+			result.ExpiresAtUnixNanos = time.Now().UnixNano()
+			time.Sleep(310 * time.Millisecond)
+		}
+		_, err := cluster.newReadyClient().BatchCheck(t.Context(), []client.Query{aliceQuery})
+		testutil.RequireNoError(t, err)
+	})
+}
+
+// 300 allows expire during each round of BatchCheck.
+func TestBatchCheckEndsInAnExpiryStorm(t *testing.T) {
+	const queryCount, expiryCountPerRound = 3000, 300
 	cluster := newFakeCluster(t)
+	var repetitionCount atomic.Int64
 	cluster.addReplica("a1").editResult = func(result *pb.CheckStreamResult) {
-		result.ExpiresAtUnixNanos = time.Now().UnixNano()
-		time.Sleep(310 * time.Millisecond)
+		if index, _ := strconv.Atoi(strings.TrimPrefix(result.GetGrantId(), "a1 ")); index < expiryCountPerRound {
+			result.ExpiresAtUnixNanos = time.Now().UnixNano()
+			if repetitionCount.Add(1) > 10*expiryCountPerRound {
+				result.Error = apierror.NewInvalid("checks", "were repeated too often").ToProto()
+			}
+		}
 	}
-	_, err := cluster.newReadyClient().BatchCheck(t.Context(), []client.Query{aliceQuery})
+	queries := make([]client.Query, queryCount)
+	for index := range queries {
+		queries[index] = client.Query{Subject: "user:renewed", Action: "read", Resource: strconv.Itoa(index)}
+	}
+	decisions, err := cluster.newReadyClient().BatchCheck(t.Context(), queries)
 	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, "the renewed query is allowed", decisions[0].Allowed, true)
 }

@@ -9,3 +9,4 @@ A model found it by reading Envoy's source. No Envoy was available, so it is unk
 - **Cost.** Without that header, a real `!!` or a segment `!` must be percent-encoded.
 - **Remains.** Without that header, a single invalid byte within a name is checked as `!`, in the same segment. The request is then byte for byte that of a real `!`, which browsers do not encode, so a refusal would deny valid paths.
 - **Test.** `TestRawPathHeaderDistinguishesInvalidBytesFromExclamationMarks`, `TestPathIsRefusedIfEnvoyMayHaveHiddenATraversal`; `TestKnownIssueEnvoyHidesOneInvalidByteWithinAName` is expected to fail.
+- **Without raw headers.** Since 0.5.0 every path that contains `!` is refused. Refusing all such requests was rejected: a path without `!` had no invalid byte, so those deployments can keep working.

@@ -1,5 +1,7 @@
 # Sessions
 
+This is the design of 0.4.0. [Sessions are now evaluated in the replica](sessions-in-the-replica.md), and [`exec` traces its command](exec-tracing.md).
+
 ## Problem
 
 A streaming response, an SSH login and a database connection were checked once, and outlived their grant. The watch's own advice was to check every
