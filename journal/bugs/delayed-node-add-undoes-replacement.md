@@ -6,3 +6,5 @@
 - **Fix:** from format 4, `node add` sends an empty `expected_node`, which requires that there is no entry. `node remove` changes the template only if its write follows its read.
 - **Not changed:** a removal derives nothing from its read, so it has no precondition. Like any write whose outcome is unknown, a delayed removal can follow a later addition, and a delayed addition a later removal.
 - **Tests:** `TestDelayedAdditionUndoesNoReplacement`, `TestAddNodeExpectsNoEntryFromFormat4`, `TestRetriedRemovalKeepsALaterNodeInTheTemplate`.
+
+Version 0.5.0 makes additions and removals conditional too: see [the trust record](../decisions/trust-record.md).

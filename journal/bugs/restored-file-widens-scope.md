@@ -12,3 +12,5 @@ An earlier model's review had listed it, and an independent model tester of the 
 - **Cost.** A wider scope waits for the third voter's record. Until then, a caller with a newly permitted group gets `RECOVERING` at the nodes that have the new file.
 - **Limits.** The recovery subjects follow the file alone, because no record can change without a quorum. Removing an authority, or all its subject lines, still needs `authority retire`.
 - **Test.** `TestRestoredCAFileWidensNoScope` and `TestScopeAppliesEverywhereWhileThreeVotersRecordIt`.
+
+Version 0.5.0 also keeps a removed authority refused: see [the trust record](../decisions/trust-record.md).

@@ -11,3 +11,5 @@ An earlier model's review had listed it. It is open.
 - **Not tried.** A node that reaches a current peer could ask it about the caller. The argument above covers only a node that reaches none.
   It needs a new peer message, which earlier releases would not answer, and protects only the status and the metrics.
 - **Test.** `TestKnownIssueRestoredNodeServesItsStatusToARevokedCertificate`.
+
+Version 0.5.0 withholds the details of that status: see [the trust record](../decisions/trust-record.md).

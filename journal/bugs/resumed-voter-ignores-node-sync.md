@@ -8,3 +8,5 @@
 - **Cost:** the file does not tell a rotation from a replacement, so a third model tester showed that the voter still accepts a replaced key until it has caught up (`TestKnownIssueResumedVoterAcceptsAReplacedKeyUntilItHasCaughtUp`).
 - **Remains:** in a clock outage the floor stands still, so a file and a disk of one outage have the same time. Preferring the file then would readmit a key that the disk knows to be retired. A log index in the file was not tried. Another `node sync` after the outage ends it.
 - **Tests:** `TestResumedVoterUsesItsSyncedNodesUntilItHasCaughtUp`, and `TestKnownIssueSyncWithinAClockOutageIsIgnored` for what remains.
+
+Version 0.5.0 orders the file and the disk by generation, which ends the two remaining cases: see [the trust record](../decisions/trust-record.md).

@@ -23,3 +23,5 @@ Only a change of those files helps, which the rotation of the authority is. The 
 Two partial fixes are possible, and have not been tried: a list of retired keys that the authority signs, which would protect every client that reaches one honest replica, and short-lived server certificates.
 
 `TestKnownIssueReplacedMachineStillDecidesChecks` shows it.
+
+Version 0.5.0 gives the SDK a signed list of retired server keys: see [the trust record](../decisions/trust-record.md).

@@ -9,3 +9,5 @@ Found by an independent model tester of the recovery fixes.
 - **Remains.** If the deployment directory is a copy that has missed the change too, nothing in reach knows the key (`TestKnownIssueReplacementOfAnUnknownKeyIsDropped`). A replacement by name would also undo a later one, because no log orders the two.
 - **Not built.** The cluster could store when each node last changed, and let a signed replacement by name apply to any entry from before its signature. That needs a new stored field, a new signed request and a trusted time without a quorum.
 - **Test.** `TestStagedReplacementIsCommitted`, `TestStagedReplacementCoversTheKeysThatOnlyTheTemplateHas`.
+
+Version 0.5.0 reports such a replacement as pending, and then as rejected: see [the trust record](../decisions/trust-record.md).
