@@ -179,7 +179,7 @@ func TestClientsRefuseTheServerKeyOfAMachineThatWasReplacedWithoutAQuorum(t *tes
 		t.Errorf("the output is %q, expected a pending change with the settings of the running nodes", output)
 	}
 	words := strings.Fields(output)
-	retry := append(replacement, "--operation-id", words[len(words)-1])
+	retry := slices.Concat(replacement, []string{"--operation-id", words[len(words)-1]})
 	d.waitForCommand(0, "is pending", retry...)
 	d.waitForCommand(0, "pending", "node", "list", "--node", "b1")
 	for _, name := range []string{"a2", "c1"} {

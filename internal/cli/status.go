@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/client"
 	"polaris.example/grantd/internal/doctor"
 	"polaris.example/grantd/internal/ops/admin"
@@ -61,7 +62,7 @@ func (t *table) addStatusRows(reports []admin.StatusReport) {
 			}
 			t.addRow(report.GetName(), status.GetSite(), status.GetPhase(), formatBool(status.GetReady()), status.GetLeader(),
 				formatIndex(status.GetTerm()), formatIndex(status.GetAppliedIndex()), formatIndex(status.GetReleasedIndex()),
-				formatDuration(status.GetLeaseRemaining().AsDuration()), formatDuration(uncertainty), fmt.Sprint(status.GetGrantCount()),
+				formatDuration(status.GetLeaseRemaining().AsDuration()), formatDuration(uncertainty), formatGrantCount(status),
 				fmt.Sprint(doctor.GetClusterFormat(status)))
 		}
 		for _, note := range listStatusNotes(report) {
@@ -101,4 +102,11 @@ func formatDuration(duration time.Duration) string {
 		return ""
 	}
 	return duration.Round(time.Millisecond).String()
+}
+
+func formatGrantCount(status *pb.GetStatusResponse) string {
+	if status.GetDetailsWithheld() {
+		return ""
+	}
+	return fmt.Sprint(status.GetGrantCount())
 }

@@ -79,6 +79,11 @@ Limits:
 - The record keeps the last 256 retirements, 256 refused authorities, and 16 server keys for each machine.
 - A refused `node remove` leaves its signed retirement in the audit log. An auditor who also holds a server key could make clients refuse that one node.
 
+## Cost
+
+With five nodes and two retirements the record has 1,473 bytes. On loopback, `node add` took 0.16 s and `node remove` 0.11 s, in one run each.
+Each SDK client makes up to two more `GetStatus` calls a minute, each on a new connection unless one is open. That cost was not measured.
+
 ## The status of a node that is not current
 
 Such a node cannot know whether a credential was revoked, and recovery needs its status. It now omits what describes data, callers and settings, and keeps phases, indexes,

@@ -104,7 +104,7 @@ var nodeChangeMutants = []mutant{
 	},
 	{
 		name:            "record of a peer is ignored",
-		edits:           []edit{{"protocol/node_list.go", "if !isFounder ||", "if n.member == nil && !isFounder || isFounder &&"}},
+		edits:           []edit{{"protocol/node_list.go", "if !isFounder ||", "if isFounder &&"}},
 		scenario:        "TestReturningVoterRefusesAReplacedKeyBeforeItHasCaughtUp",
 		expectedFailure: `expected only key 2`,
 	},

@@ -40,7 +40,7 @@ type NodeResult struct {
 	OperationID string
 	// Host is the machine of an added or replaced node.
 	Host string
-	// Notes describe the settings that such a node has taken from the running nodes.
+	// Notes say what the operator must still review or do.
 	Notes []string
 	// StagedOn names the nodes that keep a replacement in memory, because there is no quorum to commit it.
 	StagedOn []string
