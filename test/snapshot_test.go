@@ -23,11 +23,16 @@ func requireSnapshotExit(t *testing.T, process *harness.Process) {
 
 // A process that keeps its memory while the counter changes is what a restored one looks like from inside.
 func TestMachineResumedFromASnapshotRejoins(t *testing.T) {
-	d, device := startDeployment(t), testutil.NewVMClock(t, true)
+	t.Run("generation counter", func(t *testing.T) { testSnapshotRejoin(t, true) })
+	t.Run("disruption marker", func(t *testing.T) { testSnapshotRejoin(t, false) })
+}
+
+func testSnapshotRejoin(t *testing.T, hasGenerationCounter bool) {
+	d, device := startDeployment(t), testutil.NewVMClock(t, hasGenerationCounter)
 	directory := d.machines["c1"].directory
 	var settings config.Config
 	harness.RequireNoError(t, config.ReadJSON(filepath.Join(directory, "config.json"), &settings))
-	settings.VMClockFile = device.Path
+	settings.VMClockFile, settings.VMClockMarkerSignalsSnapshots = device.Path, !hasGenerationCounter
 	harness.RequireNoError(t, config.WriteJSON(filepath.Join(directory, "config.json"), settings))
 	d.machines["c1"].replica.Stop(t, syscall.SIGTERM)
 	d.machines["c1"].witness.Stop(t, syscall.SIGTERM)

@@ -86,6 +86,10 @@ type Config struct {
 	// VMClockFile, if set, is a VMClock device without which neither process starts. By default
 	// they use /dev/vmclock0 if it is usable. journal/decisions/memory-images.md has the reasoning.
 	VMClockFile string `json:"vmclock_file,omitempty"`
+	// VMClockMarkerSignalsSnapshots declares that the hypervisor changes the device's disruption marker whenever it loads a
+	// snapshot, so that a device without a generation counter detects memory images too. Turn it on under QEMU. It is off because
+	// the specification does not promise that, and each live migration then costs a rejoin. See journal/decisions/vmclock-marker.md.
+	VMClockMarkerSignalsSnapshots bool `json:"vmclock_marker_signals_snapshots,omitempty"`
 
 	// SavedMarkFile keeps the disk mark across a reboot. Load sets it to a file beside WitnessSocket if it is empty.
 	SavedMarkFile string `json:"saved_mark_file,omitempty"`

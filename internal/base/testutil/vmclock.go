@@ -39,10 +39,19 @@ func NewVMClock(t testing.TB, hasGenerationCounter bool) *VMClock {
 	return device
 }
 
-// SignalSnapshot changes the generation counter in place, as a hypervisor does before it resumes a snapshot.
+// SignalSnapshot changes the disruption marker and any generation counter in place, as a hypervisor does before it resumes a snapshot.
 func (d *VMClock) SignalSnapshot(t testing.TB) {
 	t.Helper()
-	d.abi.VMGenerationCounter++
+	if d.abi.Flags != 0 {
+		d.abi.VMGenerationCounter++
+	}
+	d.SignalMigration(t)
+}
+
+// SignalMigration changes only the disruption marker.
+func (d *VMClock) SignalMigration(t testing.TB) {
+	t.Helper()
+	d.abi.DisruptionMarker++
 	file, err := os.OpenFile(d.Path, os.O_WRONLY|os.O_CREATE, 0o600)
 	RequireNoError(t, err)
 	defer file.Close()

@@ -109,7 +109,8 @@ func RunCheckProcess(ctx context.Context, input io.Reader, logOutput io.Writer) 
 		return fmt.Errorf("only grantd serve can start %s: %w", CheckProcessCommand, err)
 	}
 	logger := newLogger(logOutput, "checks", settings.Node)
-	generation, err := openGenerationGuard(settings.VMClockFile, "", logger)
+	// The replica passes only a device that it has accepted.
+	generation, err := openGenerationGuard(settings.VMClockFile, "", settings.VMClockFile != "", logger)
 	if err != nil {
 		return err
 	}

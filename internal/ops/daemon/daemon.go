@@ -82,7 +82,7 @@ func RunWitness(ctx context.Context, options WitnessOptions) error {
 		return err
 	}
 	logger := newLogger(options.LogOutput, "witness", settings.Node)
-	generation, err := openGenerationGuard(settings.VMClockFile, defaultVMClockFile, logger)
+	generation, err := openGenerationGuard(settings.VMClockFile, defaultVMClockFile, settings.VMClockMarkerSignalsSnapshots, logger)
 	if err != nil {
 		return err
 	}
@@ -114,7 +114,7 @@ func RunReplica(ctx context.Context, options ReplicaOptions) (err error) {
 	if err != nil {
 		return err
 	}
-	generation, err := openGenerationGuard(settings.VMClockFile, defaultVMClockFile, logger)
+	generation, err := openGenerationGuard(settings.VMClockFile, defaultVMClockFile, settings.VMClockMarkerSignalsSnapshots, logger)
 	if err != nil {
 		return err
 	}

@@ -16,6 +16,7 @@ const (
 	vmclockMagic             = 0x4b4c4356
 	vmclockVersion           = 1
 	vmclockVersionOffset     = 8
+	vmclockMarkerOffset      = 16
 	vmclockFlagsOffset       = 24
 	vmclockGenerationOffset  = 104
 	vmclockMinSize           = vmclockGenerationOffset + 8
@@ -36,7 +37,8 @@ type GenerationGuard struct {
 }
 
 // OpenGenerationGuard maps the VMClock device at path for the life of the process. exit must not return.
-func OpenGenerationGuard(path string, exit func()) (*GenerationGuard, error) {
+// With acceptsMarker, the disruption marker takes the place of a missing generation counter.
+func OpenGenerationGuard(path string, acceptsMarker bool, exit func()) (*GenerationGuard, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
@@ -58,14 +60,19 @@ func OpenGenerationGuard(path string, exit func()) (*GenerationGuard, error) {
 			vmclockVersion,
 		)
 	}
+	counterOffset := vmclockGenerationOffset
 	if binary.LittleEndian.Uint64(header[vmclockFlagsOffset:])&vmclockHasGenerationFlag == 0 {
-		return nil, fmt.Errorf("%s lacks VMCLOCK_FLAG_VM_GEN_COUNTER_PRESENT: the hypervisor does not signal snapshots", path)
+		if !acceptsMarker {
+			return nil, fmt.Errorf("%s lacks VMCLOCK_FLAG_VM_GEN_COUNTER_PRESENT; set vmclock_marker_signals_snapshots "+
+				"if the hypervisor changes the disruption marker whenever it loads a snapshot, as QEMU does", path)
+		}
+		counterOffset = vmclockMarkerOffset
 	}
 	memory, err := unix.Mmap(int(file.Fd()), 0, os.Getpagesize(), unix.PROT_READ, unix.MAP_SHARED)
 	if err != nil {
 		return nil, fmt.Errorf("map %s: %w", path, err)
 	}
-	counter := (*atomic.Uint64)(unsafe.Pointer(&memory[vmclockGenerationOffset]))
+	counter := (*atomic.Uint64)(unsafe.Pointer(&memory[counterOffset]))
 	return &GenerationGuard{path: path, counter: counter, expected: counter.Load(), exit: exit}, nil
 }
 

@@ -10,7 +10,7 @@ import (
 
 func TestRestoredClientReadsNoClockAndMarksNoNewPage(t *testing.T) {
 	options, device := newOptions(t), testutil.NewVMClock(t, true)
-	guard, err := hostclock.OpenGenerationGuard(device.Path, runtime.Goexit)
+	guard, err := hostclock.OpenGenerationGuard(device.Path, false, runtime.Goexit)
 	testutil.RequireNoError(t, err)
 	client := NewClient(options.SocketPath, hostclock.New(), guard, testLogger)
 	defer client.Close()
