@@ -237,14 +237,13 @@ func newBenchVerifyCommand() *cobra.Command {
 	var isJSON bool
 	command := &cobra.Command{
 		Use:   "verify FILE...",
-		Short: "Merge the histories of one run's load machines, and verify them together",
+		Short: "Verify the histories of one run's load machines together",
 		Args:  cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, paths []string) error {
-			record, err := bench.MergeHistoryFiles(paths)
+			verification, err := bench.VerifyHistoryFiles(command.Context(), paths)
 			if err != nil {
 				return err
 			}
-			verification := bench.VerifyHistory(record)
 			return printBenchReport(command, &verification, &verification, isJSON, nil)
 		},
 	}

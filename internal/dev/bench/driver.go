@@ -40,12 +40,14 @@ const (
 // LoadGrants, RunLoad, ReadBack and Close in this order, then verify the history.
 // The caller may inject faults while RunLoad runs, and must end them before ReadBack.
 type Driver struct {
-	target     Target
-	workload   Workload
-	history    *history.History
-	clock      runClock
-	population *population
-	sites      []*siteClients
+	target   Target
+	workload Workload
+	history  *history.History
+	// finishRecording completes the file of the history, if it has one.
+	finishRecording func() error
+	clock           runClock
+	population      *population
+	sites           []*siteClients
 	// shardCount is the number of Drivers that share the load.
 	shardCount int
 	// streamCount numbers the random streams, each of which is derived from the seed.
@@ -76,6 +78,7 @@ func NewDriver(ctx context.Context, target Target, workload Workload, record *hi
 		return nil, err
 	}
 	d := &Driver{target: target, workload: workload, history: record, clock: runClock{time.Now()}, shardCount: 1}
+	d.finishRecording = func() error { return nil }
 	d.population = newPopulation(&workload, fmt.Sprintf("run-%08x", rand.Uint32()), target.GetCaller())
 	replicaCount := 0
 	for _, site := range target.GetSites() {
@@ -100,7 +103,7 @@ func (d *Driver) Close() error {
 	for _, site := range d.sites {
 		err = errors.Join(err, site.writer.Close())
 	}
-	return err
+	return errors.Join(err, d.finishRecording())
 }
 
 func (d *Driver) newRandom() *rand.Rand {

@@ -2,12 +2,12 @@ package bench
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"runtime"
-	"runtime/debug"
 	"sync"
 	"time"
 
@@ -17,7 +17,6 @@ import (
 
 	"polaris.example/grantd/internal/base/version"
 	"polaris.example/grantd/internal/base/wait"
-	"polaris.example/grantd/internal/dev/history"
 )
 
 // Options configures Run.
@@ -77,27 +76,18 @@ type Result struct {
 	Operations    []OperationLatency `json:"operations,omitempty"`
 }
 
-// VerificationResult is the history checker's part of a Result. It covers the warm-up and the read-back too.
-type VerificationResult struct {
-	IsVerified          bool     `json:"judged"`
-	ViolationCount      int64    `json:"violation_count"`
-	Violations          []string `json:"violations,omitempty"`
-	VerifiedCheckCount  int64    `json:"judged_check_count"`
-	VerifiedWriteCount  int64    `json:"judged_write_count"`
-	VerifiedReadCount   int64    `json:"judged_read_count"`
-	UnknownWriteCount   int64    `json:"unknown_write_count"`
-	HistorySize         float64  `json:"history_mib"`
-	VerificationSeconds float64  `json:"judge_seconds"`
-}
-
 // Run loads the grants, measures the workload and verifies the history. If a fault
 // or the read-back fails, it returns the result so far together with the error.
 func Run(ctx context.Context, target Target, options Options) (*Result, error) {
 	w := options.Workload
-	record := history.New(history.Options{ClockError: options.ClockError})
+	historyDirectory, err := os.MkdirTemp("", "grantd-histories-")
+	if err != nil {
+		return nil, err
+	}
+	defer os.RemoveAll(historyDirectory)
 	ctx, abortRun := context.WithCancelCause(ctx)
 	defer abortRun(nil)
-	generator, err := newLoadGenerator(ctx, abortRun, target, &options, record)
+	generator, err := newLoadGenerator(ctx, abortRun, target, &options, HistorySetup{historyDirectory, rand.Text(), options.ClockError})
 	if err != nil {
 		return nil, err
 	}
@@ -130,19 +120,9 @@ func Run(ctx context.Context, target Target, options Options) (*Result, error) {
 		fmt.Fprintln(options.Progress, "reading every grant back")
 		err = generator.ReadBack(ctx)
 	}
-	if sharded, isSharded := generator.(*shardedDriver); isSharded {
-		if collectError := sharded.collectHistories(); collectError != nil {
-			return result, errors.Join(err, collectError)
-		}
-	}
-	if !options.SkipVerification {
-		fmt.Fprintln(options.Progress, "verifying the history")
-		result.VerificationResult = VerifyHistory(record)
-	}
-	if options.HistoryFile != "" {
-		err = errors.Join(err, saveHistory(record, options.HistoryFile))
-	}
-	return result, err
+	var verifyError error
+	result.VerificationResult, verifyError = verifyRun(ctx, generator, historyDirectory, &options)
+	return result, errors.Join(err, verifyError)
 }
 
 func newLoadGenerator(
@@ -150,15 +130,15 @@ func newLoadGenerator(
 	abortRun context.CancelCauseFunc,
 	target Target,
 	options *Options,
-	record *history.History,
+	historySetup HistorySetup,
 ) (_ loadGenerator, err error) {
 	if options.ShardCount, err = options.getShardCount(target); err != nil {
 		return nil, err
 	}
 	if options.ShardCount > 1 {
-		return startShards(ctx, abortRun, target, options, record)
+		return startShards(ctx, abortRun, target, options, historySetup)
 	}
-	return NewDriver(ctx, target, options.Workload, record)
+	return newRecordingDriver(ctx, target, options.Workload, historySetup)
 }
 
 func measureWorkload(ctx context.Context, generator loadGenerator, options *Options, result *Result) error {
@@ -226,54 +206,4 @@ func measureLoad(ctx context.Context, generator loadGenerator, options *Options,
 		result.Outage = summarizeOutage(w.getOutageSchedule(), result.Sites)
 	}
 	return err
-}
-
-// VerifyHistory runs the checker.
-func VerifyHistory(record *history.History) VerificationResult {
-	defer debug.SetGCPercent(debug.SetGCPercent(minGCPercent))
-	start := time.Now()
-	report := record.Verify()
-	verification := VerificationResult{
-		IsVerified:          true,
-		ViolationCount:      report.ViolationCount,
-		VerifiedCheckCount:  report.CheckCount,
-		VerifiedWriteCount:  report.WriteCount,
-		VerifiedReadCount:   report.ReadCount,
-		UnknownWriteCount:   report.UnknownWriteCount,
-		HistorySize:         float64(record.GetByteCount()) / mebibyte,
-		VerificationSeconds: time.Since(start).Seconds(),
-	}
-	for _, violation := range report.Violations {
-		verification.Violations = append(verification.Violations, violation.String())
-	}
-	return verification
-}
-
-func saveHistory(record *history.History, path string) error {
-	file, err := os.Create(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(record.Save(file), file.Close())
-}
-
-// MergeHistoryFiles loads the histories that the load machines of one run saved.
-func MergeHistoryFiles(paths []string) (*history.History, error) {
-	var merged *history.History
-	for _, path := range paths {
-		file, err := os.Open(path)
-		if err != nil {
-			return nil, err
-		}
-		record, err := history.Load(file)
-		if err = errors.Join(err, file.Close()); err != nil {
-			return nil, fmt.Errorf("%s: %w", path, err)
-		}
-		if merged == nil {
-			merged = record
-		} else {
-			merged.Merge(record)
-		}
-	}
-	return merged, nil
 }

@@ -48,13 +48,11 @@ func TestCorrectTargetPassesWithLostResponses(t *testing.T) {
 	if result.DeniedShare < 0.15 || result.DeniedShare > 0.4 || result.ContendedShare == 0 {
 		t.Errorf("denied share %v and contended share %v, expected about 0.2 and more than 0", result.DeniedShare, result.ContendedShare)
 	}
-	record, err := MergeHistoryFiles([]string{options.HistoryFile})
+	verification, err := VerifyHistoryFiles(t.Context(), []string{options.HistoryFile})
 	if err != nil {
 		t.Fatal(err)
 	}
-	if verification := VerifyHistory(
-		record,
-	); verification.VerifiedCheckCount != result.VerifiedCheckCount ||
+	if verification.VerifiedCheckCount != result.VerifiedCheckCount ||
 		verification.VerifiedReadCount < 1000 {
 		t.Errorf(
 			"the saved history has %d checks and %d reads, expected %d and every grant",

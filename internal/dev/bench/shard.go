@@ -8,7 +8,6 @@ import (
 	"net/rpc"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"runtime"
 	"strconv"
 	"sync"
@@ -33,6 +32,7 @@ type loadGenerator interface {
 	Connect(ctx context.Context, transport Interface) error
 	runLoadAtRate(ctx context.Context, checkRate float64) *Measurement
 	ReadBack(ctx context.Context) error
+	finishHistory() error
 	Close() error
 }
 
@@ -75,18 +75,18 @@ func startShards(
 	abortRun context.CancelCauseFunc,
 	target Target,
 	options *Options,
-	record *history.History,
+	historySetup HistorySetup,
 ) (*shardedDriver, error) {
 	local := options.Workload
 	local.GrantCount, local.GroupCount = 1, 0
-	driver, err := NewDriver(ctx, target, local, record)
+	driver, err := NewDriver(ctx, target, local, nil)
 	if err != nil {
 		return nil, err
 	}
 	d := &shardedDriver{Driver: driver, abortRun: abortRun}
 	for len(d.shards) < options.ShardCount && err == nil {
 		request := ShardSetup{
-			Target: target.(shardableTarget).describeTarget(), ClockError: options.ClockError, ShardCount: options.ShardCount,
+			Target: target.(shardableTarget).describeTarget(), History: historySetup, ShardCount: options.ShardCount,
 			Workload: options.Workload.getShard(len(d.shards), options.ShardCount),
 		}
 		err = d.startShard(ctx, request)
@@ -174,29 +174,11 @@ func (d *shardedDriver) ReadBack(context.Context) error {
 	return d.forEachShard(func(_ int, shard *rpc.Client) error { return shard.Call("Shard.ReadBack", true, nil) })
 }
 
-// collectHistories moves the shards' histories into that of this process.
-func (d *shardedDriver) collectHistories() error {
-	directory, err := os.MkdirTemp("", "grantd-histories-")
-	if err != nil {
-		return err
-	}
-	defer os.RemoveAll(directory)
-	paths := make([]string, len(d.shards))
-	err = d.forEachShard(func(index int, shard *rpc.Client) error {
-		paths[index] = filepath.Join(directory, strconv.Itoa(index))
-		return errors.Join(shard.Call("Shard.SaveHistory", paths[index], nil), shard.Close())
+// finishHistory also ends the shards, which frees their memory for the verification.
+func (d *shardedDriver) finishHistory() error {
+	return d.forEachShard(func(_ int, shard *rpc.Client) error {
+		return errors.Join(shard.Call("Shard.FinishHistory", true, nil), shard.Close())
 	})
-	if err != nil {
-		return fmt.Errorf("save the history of a shard: %w", err)
-	}
-	for _, path := range paths {
-		record, err := MergeHistoryFiles([]string{path})
-		if err != nil {
-			return err
-		}
-		d.history.AddRecords(record)
-	}
-	return nil
 }
 
 func (d *shardedDriver) Close() error {

@@ -58,7 +58,7 @@ func (unsampledTarget) SampleServers(context.Context) []ServerSample { return ni
 type ShardSetup struct {
 	Target     ShardTarget
 	Workload   Workload
-	ClockError time.Duration
+	History    HistorySetup
 	ShardCount int
 }
 
@@ -103,7 +103,7 @@ func (s *Shard) CreateDriver(request ShardSetup, _ *bool) error {
 	if err != nil {
 		return err
 	}
-	s.driver, err = NewDriver(s.ctx, target, request.Workload, history.New(history.Options{ClockError: request.ClockError}))
+	s.driver, err = newRecordingDriver(s.ctx, target, request.Workload, request.History)
 	if err == nil {
 		s.driver.shardCount = request.ShardCount
 	}
@@ -143,5 +143,5 @@ func (s *Shard) RunLoad(request ShardLoad, result *ShardLoadResult) error {
 // ReadBack calls that of the Driver.
 func (s *Shard) ReadBack(bool, *bool) error { return s.driver.ReadBack(s.ctx) }
 
-// SaveHistory writes the shard's history to path.
-func (s *Shard) SaveHistory(path string, _ *bool) error { return saveHistory(s.driver.history, path) }
+// FinishHistory completes the shard's history file.
+func (s *Shard) FinishHistory(bool, *bool) error { return s.driver.finishHistory() }

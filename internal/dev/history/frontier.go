@@ -70,7 +70,6 @@ func (e earliestCalls) addCall(index uint64, call Call) {
 	}
 }
 
-// buildFrontier is the first pass over the checks, and also counts them.
 func (c *checker) buildFrontier() {
 	fromWrites := earliestCalls{}
 	for _, op := range c.operations {
@@ -78,7 +77,12 @@ func (c *checker) buildFrontier() {
 			fromWrites.addCall(op.effect.last, op.Call)
 		}
 	}
-	c.history.reads.scanRecords(func(input *decoder) {
+	c.extendFrontier(c.history, fromWrites)
+}
+
+// extendFrontier adds the proofs in fromWrites and in the reads and checks of h. It is the first pass over the checks, and counts them.
+func (c *checker) extendFrontier(h *History, fromWrites earliestCalls) {
+	h.reads.scanRecords(func(input *decoder) {
 		read := input.readRead()
 		fromWrites.addCall(max(read.Grant.GetCreatedIndex(), read.Grant.GetRevokedIndex()), read.Call)
 	})
@@ -87,7 +91,7 @@ func (c *checker) buildFrontier() {
 		checkCount int64
 	}
 	parts := []*part{{calls: fromWrites}}
-	c.history.checks.scanInParallel(func() func(*decoder) {
+	h.checks.scanInParallel(func() func(*decoder) {
 		own := &part{calls: earliestCalls{}}
 		parts = append(parts, own)
 		return newCheckVisitor(func(check *Check) {
@@ -96,7 +100,7 @@ func (c *checker) buildFrontier() {
 		})
 	})
 
-	var proofs []releaseProof
+	proofs := c.frontier.steps
 	for _, part := range parts {
 		c.report.CheckCount += part.checkCount
 		for index, call := range part.calls {
@@ -106,8 +110,7 @@ func (c *checker) buildFrontier() {
 	slices.SortFunc(proofs, func(a, b releaseProof) int {
 		return cmp.Or(compareCalls(a.Call, b.Call), cmp.Compare(b.index, a.index))
 	})
-	c.frontier.orderError = Time(c.history.orderError)
-	c.frontier.setEarliestWrites(c.operations)
+	c.frontier.steps = nil
 	var highestIndex uint64
 	for _, candidate := range proofs {
 		if candidate.index > highestIndex {
@@ -117,13 +120,21 @@ func (c *checker) buildFrontier() {
 	}
 }
 
-// verifyFloors checks P6 and sorts c.floors.
-func (c *checker) verifyFloors() {
-	c.history.floors.scanRecords(func(input *decoder) { c.floors = append(c.floors, input.readFloor()) })
+func (c *checker) addFloorOfWrite(write *Write) {
+	c.floors = append(c.floors, Floor{write.End, write.Result.GetIndex(), toTime(write.Result.GetTimeFloor())})
+}
+
+// addFloors adds the floor records of h to c.floors, sorts these, and keeps the first observation of each.
+func (c *checker) addFloors(h *History) {
+	h.floors.scanRecords(func(input *decoder) { c.floors = append(c.floors, input.readFloor()) })
 	slices.SortFunc(c.floors, func(a, b Floor) int {
 		return cmp.Or(cmp.Compare(a.Index, b.Index), cmp.Compare(a.Floor, b.Floor), cmp.Compare(a.ObservedAt, b.ObservedAt))
 	})
 	c.floors = slices.CompactFunc(c.floors, func(a, b Floor) bool { return a.Index == b.Index && a.Floor == b.Floor })
+}
+
+// verifyFloors checks P6.
+func (c *checker) verifyFloors() {
 	for i, floor := range c.floors {
 		if floor.Floor > floor.ObservedAt+c.clockError {
 			c.addViolation(WrongFloor, "the floor is ahead of true time", floor)

@@ -88,9 +88,7 @@ type Options struct {
 // History is an append-only record. The Record methods are safe for concurrent
 // use and retain no argument. The other methods must not run concurrently with them.
 type History struct {
-	options Options
-	// orderError bounds the error in comparing two recorded times. It is zero until a merge.
-	orderError                    time.Duration
+	options                       Options
 	checks, writes, reads, floors recordLog
 }
 
@@ -126,32 +124,6 @@ func (h *History) RecordRead(read Read) {
 // RecordFloor appends a floor observation.
 func (h *History) RecordFloor(floor Floor) {
 	h.floors.appendRecord(func(buffer []byte) []byte { return appendFloor(buffer, floor) })
-}
-
-// GetByteCount returns the size of the compressed record.
-func (h *History) GetByteCount() int64 {
-	var byteCount int64
-	for _, log := range h.getLogs() {
-		for _, block := range log.getBlocks() {
-			byteCount += int64(len(block))
-		}
-	}
-	return byteCount
-}
-
-// Merge adds the records of a history from another machine. Calls are then
-// ordered only if they are further apart than the two clocks can disagree.
-func (h *History) Merge(other *History) {
-	h.orderError = max(h.orderError, other.orderError, h.options.ClockError+other.options.ClockError)
-	h.options.ClockError = max(h.options.ClockError, other.options.ClockError)
-	h.AddRecords(other)
-}
-
-// AddRecords adds the records of a history that was timed by the same clock.
-func (h *History) AddRecords(other *History) {
-	for i, log := range h.getLogs() {
-		log.addBlocks(other.getLogs()[i].getBlocks())
-	}
 }
 
 func (h *History) getLogs() [logCount]*recordLog {

@@ -67,8 +67,19 @@ func (l *recordLog) getBlocks() [][]byte {
 	return blocks
 }
 
-func (l *recordLog) addBlocks(blocks [][]byte) {
-	l.shards[0].blocks = append(l.shards[0].blocks, blocks...)
+// takeSealedBlocks removes the compressed blocks from the log. It may run concurrently with appendRecord.
+func (l *recordLog) takeSealedBlocks() (blocks [][]byte) {
+	for i := range l.shards {
+		shard := &l.shards[i]
+		shard.mutex.Lock()
+		blocks, shard.blocks = append(blocks, shard.blocks...), nil
+		shard.mutex.Unlock()
+	}
+	return blocks
+}
+
+func (l *recordLog) addBlock(block []byte) {
+	l.shards[0].blocks = append(l.shards[0].blocks, block)
 }
 
 // scanRecords calls visit once per record, in a fixed order. visit consumes the record from the decoder.
@@ -104,7 +115,7 @@ func (d *decoder) scanBlock(block []byte, visit func(*decoder)) {
 	}
 }
 
-// mustSucceed guards the decoding of bytes that this package encoded. Load verifies a checksum first.
+// mustSucceed guards the decoding of bytes that this package encoded. parseFrame verifies a checksum first.
 func mustSucceed(err error) {
 	if err != nil {
 		panic("history: corrupt record: " + err.Error())

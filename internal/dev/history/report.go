@@ -109,6 +109,27 @@ func (c *collector) addViolation(kind Kind, summary string, verified describer, 
 	defer c.mutex.Unlock()
 	c.report.ViolationCount++
 	c.report.CountByKind[kind]++
+	c.addExample(violation)
+}
+
+// addReport adds the report of one partition.
+func (c *collector) addReport(other *Report) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.report.WriteCount += other.WriteCount
+	c.report.ReadCount += other.ReadCount
+	c.report.UnknownWriteCount += other.UnknownWriteCount
+	c.report.ViolationCount += other.ViolationCount
+	for kind, count := range other.CountByKind {
+		c.report.CountByKind[kind] += count
+	}
+	for _, violation := range other.Violations {
+		c.addExample(violation)
+	}
+}
+
+// addExample keeps violation if it is among the earliest. It needs the mutex.
+func (c *collector) addExample(violation Violation) {
 	position, _ := slices.BinarySearchFunc(c.report.Violations, violation, func(a, b Violation) int {
 		if a.provenAt != b.provenAt {
 			return cmp.Compare(a.provenAt, b.provenAt)

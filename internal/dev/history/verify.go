@@ -31,10 +31,8 @@ type checker struct {
 	inferenceMutex sync.Mutex
 }
 
-// Verify checks the history against the promises. The history must contain every
-// write that affects the checked subjects. The result is deterministic.
-func (h *History) Verify() *Report {
-	c := &checker{
+func newChecker(h *History) *checker {
+	return &checker{
 		collector:           collector{report: Report{CountByKind: map[Kind]int64{}}},
 		history:             h,
 		clockError:          Time(h.options.ClockError),
@@ -46,9 +44,23 @@ func (h *History) Verify() *Report {
 		subjectRevokes:      map[string][]*operation{},
 		observedRevocations: map[*grant]observation{},
 	}
+}
+
+// Verify checks the history against the promises. The history must contain every
+// write that affects the checked subjects. The result is deterministic.
+func (h *History) Verify() *Report {
+	c := newChecker(h)
 	c.readOperations()
+	c.addFloors(h)
 	c.verifyFloors()
 	c.buildFrontier()
+	c.verifyRecords()
+	return &c.report
+}
+
+// verifyRecords needs the operations, the floors and the steps of the frontier.
+func (c *checker) verifyRecords() {
+	c.frontier.setEarliestWrites(c.operations)
 	c.indexElevation()
 	c.indexOperations()
 	c.buildGraph()
@@ -61,7 +73,6 @@ func (h *History) Verify() *Report {
 	c.verifyElevation()
 	c.verifyReads()
 	c.scanChecks(c.verifyCheck)
-	return &c.report
 }
 
 // scanChecks calls visit concurrently for each decided check. The argument is reused.

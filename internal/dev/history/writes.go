@@ -23,7 +23,7 @@ func (c *checker) readOperations() {
 		write := input.readWrite()
 		attempt := newOperation(&write)
 		if attempt.outcome == succeeded {
-			c.floors = append(c.floors, Floor{write.End, write.Result.GetIndex(), toTime(write.Result.GetTimeFloor())})
+			c.addFloorOfWrite(&write)
 			c.verifyWriteResult(&write, attempt)
 		}
 		key := operationKey{attempt.caller, attempt.id}
