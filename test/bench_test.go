@@ -18,7 +18,11 @@ type benchReport struct {
 	VerifiedCheckCount int64            `json:"judged_check_count"`
 	CPUPerCheck        float64          `json:"cpu_per_check_us"`
 	FailureCounts      map[string]int64 `json:"failure_counts"`
-	Noisy              []struct {
+	Faults             []struct{ Nodes []string }
+	WriteCost          struct {
+		AllocationsPerWrite float64 `json:"allocations_per_write"`
+	} `json:"write_cost"`
+	Noisy []struct {
 		Outcomes      map[string]int64
 		NeighborReads struct {
 			Count       int
@@ -62,6 +66,29 @@ func TestShardsDivideOneWorkload(t *testing.T) {
 	}
 }
 
+func TestVMWorkloadRunsThroughAFreeze(t *testing.T) {
+	report := runBench(t, "--workload", "polaris-vm", "--voters", "5", "--confirmer-count", "0", "--replica-cores", "0", shortRoundTripsFlag,
+		"--scale", "0.0005", "--write-rate", "200", "--duration", "3s", "--write-cost-duration", "1s", "--faults", "freeze-two-of-site")
+	if len(report.Faults) != 1 || report.VerifiedCheckCount < 1500 || report.ViolationCount != 0 || report.WriteCost.AllocationsPerWrite == 0 {
+		t.Errorf("report = %+v, expected one fault, a verified check of each grant, no violation and the cost of a write", report)
+	}
+}
+
+func TestHistoriesOfSeveralGeneratorsAreVerifiedTogether(t *testing.T) {
+	directory, arguments := harness.GetSharedCluster(t).Directory, []string{"verify"}
+	var checkCount int64
+	for _, site := range []string{"a", "c"} {
+		historyFile := filepath.Join(t.TempDir(), "history")
+		report := runBench(t, "--directory", directory, "--workload", "global", "--scale", "0.0001", "--duration", "1s",
+			"--site", site, "--part", "2", "--parts", "2", "--faults", "lose-site", "--external-faults", "--history", historyFile)
+		checkCount, arguments = checkCount+report.VerifiedCheckCount, append(arguments, historyFile)
+	}
+	// The parts have 900 and 225 of the 3,000 grants.
+	if report := runBench(t, arguments...); report.VerifiedCheckCount != checkCount || checkCount < 1125 || checkCount > 1500 {
+		t.Errorf("report = %+v, expected the %d checks of both parts, and a little over 1,125", report, checkCount)
+	}
+}
+
 func TestTeamsWorkloadIsVerified(t *testing.T) {
 	report := runBench(t, "--directory", harness.GetSharedCluster(t).Directory, "--workload", "teams", "--groups", "100",
 		"--grants", "500", "--duration", "1s", "--check-rate", "300", "--write-rate", "100", "--connections", "5")
@@ -90,7 +117,8 @@ func TestBenchNamesABadFlagValue(t *testing.T) {
 	for flag, value := range map[string]string{
 		"--workload": "polaris2", "--target": "redis", "--interface": "soap", "--consistency": "eventual", "--faults": "flood", "--shards": "-4",
 		"--grants": "-5", "--duration": "-1s", "--check-rate": "NaN", "--write-rate": "-3", "--connections": "-7", "--first-core": "-9",
-		"--groups": "-6", "--scenarios": "quiet",
+		"--groups": "-6", "--scenarios": "quiet", "--scale": "-0.5", "--hosts": "-2", "--voters": "6", "--confirmer-count": "2",
+		"--check-replicas": "-8", "--zone-rtt": "-1ms", "--write-cost-duration": "-2s",
 	} {
 		if result := harness.RunCommand(t, "bench", flag+"="+value); result.ExitCode != 2 || !strings.Contains(result.Stderr, value) {
 			t.Errorf("%s=%s: exit code %d and %q, expected 2 and the value", flag, value, result.ExitCode, result.Stderr)

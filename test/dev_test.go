@@ -307,7 +307,10 @@ func attachWitnessCounter(t *testing.T, cluster *devcluster.Cluster, node string
 	directory, err := os.Open(cluster.Directory)
 	harness.RequireNoError(t, err)
 	defer directory.Close()
-	counter := witness.NewCounterReader(loadDevNodeConfig(t, fmt.Sprint("/proc/self/fd/", directory.Fd()), node).WitnessSocket, hostclock.New())
+	counter := witness.NewCounterReader(
+		loadDevNodeConfig(t, fmt.Sprint("/proc/self/fd/", directory.Fd()), node).WitnessSocket,
+		hostclock.New(),
+	)
 	_, err = counter.Attach(t.Context())
 	harness.RequireNoError(t, err)
 	return counter

@@ -28,6 +28,7 @@ type benchFlags struct {
 	overrides                 bench.Workload
 	workloadName, consistency string
 	roundTrips                []time.Duration
+	scale                     float64
 	isJSON                    bool
 	run                       BenchRunner
 }
@@ -49,6 +50,7 @@ func (f *benchFlags) addSharedFlags(command *cobra.Command) {
 	flags, overrides := command.Flags(), &f.overrides
 	flags.StringVar(&f.workloadName, "workload", bench.Polaris, "one of "+strings.Join(bench.WorkloadNames, ", "))
 	flags.BoolVar(&f.isJSON, "json", false, "print one JSON object, with a series per second")
+	flags.Float64Var(&f.scale, "scale", 1, "multiply the workload's grants, rates and hosts by this `factor`")
 	flags.IntVar(&overrides.GrantCount, "grants", 0, "the number of live grants (default: the workload's)")
 	flags.IntVar(&overrides.GroupCount, "groups", 0, "give any workload the data of teams, with `N` groups")
 	flags.DurationVar(&overrides.Duration, "duration", 0, "the measured time, or that of one step (default: the workload's)")
@@ -60,6 +62,8 @@ func (f *benchFlags) addSharedFlags(command *cobra.Command) {
 		0,
 		"connections for checks over all sites (default: the workload's, scaled down with --grants)",
 	)
+	flags.IntVar(&overrides.HostCount, "hosts", 0, "clients over all sites, in place of --connections (default: the workload's)")
+	command.MarkFlagsMutuallyExclusive("hosts", "connections")
 	flags.DurationVar(&f.options.SettleTime, "settle", 0, "the idle time between loading the grants and the measurement")
 	flags.Uint64Var(&overrides.Seed, "seed", 1, "the seed of the data and the arrivals")
 	addRoundTripsFlag(command, &f.roundTrips)
@@ -68,7 +72,7 @@ func (f *benchFlags) addSharedFlags(command *cobra.Command) {
 		&f.setup.CoresPerReplica,
 		"replica-cores",
 		2,
-		"CPUs per replica; nothing is pinned with 0 or with too few CPUs (8 for polaris-10x)",
+		"CPUs per replica; nothing is pinned with 0 or with too few CPUs (8 for polaris-10x and global)",
 	)
 	flags.IntVar(&f.setup.LoadCoreCount, "load-cores", 0, "the most CPUs for the load generator (default: all that remain)")
 }
@@ -101,6 +105,8 @@ func newBenchCommand() *cobra.Command {
 		"inject these faults in turn: failover for those of that workload, or any of "+strings.Join(bench.ListFaultNames(), ", "))
 	flags.StringVar(&overrides.FaultSite, "fault-site", "", "the site that the faults of a whole site affect (default: the leader's)")
 	flags.Float64Var(&overrides.BurstRate, "burst-rate", 0, "further checks per second in the burst of storm-outage (default: the workload's)")
+	flags.DurationVar(&overrides.WriteCostDuration, "write-cost-duration", 0,
+		"after the measurement, send only writes for this long, and report their CPU time and allocations (default: the workload's)")
 	flags.StringVar(&values.setup.Executable, "executable", "", "start the replicas from the grantd binary `FILE` (default: this one)")
 	flags.IntVar(
 		&values.options.ShardCount,
@@ -114,7 +120,8 @@ func newBenchCommand() *cobra.Command {
 	flags.StringVar(&values.consistency, "consistency", "default", "default or quorum")
 
 	flags.StringVar(&values.setup.Directory, "directory", "", "use the running cluster that `D`/cluster.json describes")
-	flags.StringVar(&values.setup.Site, "site", "", "run only the clients of this site, at the full rates")
+	flags.StringVar(&values.setup.Site, "site", "", "run only the clients of this site, at the full rates unless --part is given")
+	values.addPartFlags(command)
 	flags.BoolVar(&values.setup.KeepRemoteStandby, "remote-standby", false, "keep connections to the other sites open, for runs with faults")
 	flags.TimeVar(
 		&values.options.StartAt,
@@ -129,7 +136,11 @@ func newBenchCommand() *cobra.Command {
 	flags.BoolVar(&values.setup.DisableLeases, "disable-leases", false, "start replicas that take a quorum round for every check")
 	flags.BoolVar(&values.setup.MayFreeze, "may-freeze", false,
 		"start may-freeze replicas without any declaration, so that every check takes a quorum round")
-	for _, name := range []string{"executable", "may-freeze", "rtt", "disable-leases", "first-core", "replica-cores", "load-cores"} {
+	addTopologyFlags(command, &values.setup.Topology, " (default: the workload's)")
+	for _, name := range []string{
+		"executable", "may-freeze", "rtt", "disable-leases", "first-core", "replica-cores", "load-cores",
+		"voters", "confirmer-count", "check-replicas", "zone-rtt",
+	} {
 		command.MarkFlagsMutuallyExclusive("directory", name)
 	}
 	registerCompletion(command, "workload", cobra.FixedCompletions(bench.WorkloadNames, cobra.ShellCompDirectiveNoFileComp))
@@ -147,14 +158,36 @@ func newBenchCommand() *cobra.Command {
 	return command
 }
 
+// addPartFlags adds the flags with which several generators share one workload.
+func (f *benchFlags) addPartFlags(command *cobra.Command) {
+	flags := command.Flags()
+	flags.IntVar(&f.setup.Part.Number, "part", 0, "generate part `N`, from 1 to --parts, of the workload or of the share of --site")
+	flags.IntVar(&f.setup.Part.Count, "parts", 0, "the `count` of generators that divide the workload, or the share of --site")
+	command.MarkFlagsRequiredTogether("part", "parts")
+	flags.BoolVar(&f.setup.HasExternalFaults, "external-faults", false, "send the traffic of --faults, but inject nothing")
+}
+
+// applyDeployment gives each flag for the servers that was not given the value of the workload.
+func (f *benchFlags) applyDeployment(command *cobra.Command) {
+	setup, deployment := &f.setup, bench.GetDeployment(f.workloadName)
+	keepUnlessGiven(command, "rtt", &setup.RoundTrips, deployment.RoundTrips)
+	keepUnlessGiven(command, "replica-cores", &setup.CoresPerReplica, deployment.CoresPerReplica)
+	keepUnlessGiven(command, "may-freeze", &setup.MayFreeze, deployment.MayFreeze)
+	keepUnlessGiven(command, "voters", &setup.Topology.VoterCount, deployment.VoterCount)
+	keepUnlessGiven(command, "confirmer-count", &setup.Topology.ConfirmerCount, deployment.ConfirmerCount)
+	keepUnlessGiven(command, "check-replicas", &setup.Topology.CheckReplicas, deployment.CheckReplicas)
+	keepUnlessGiven(command, "zone-rtt", &setup.Topology.ZoneRoundTrip, deployment.ZoneRoundTrip)
+}
+
 func (f *benchFlags) getWorkload(command *cobra.Command) (bench.Workload, error) {
 	workload, err := bench.NewWorkload(f.workloadName)
-	if err != nil {
+	if err = errors.Join(err, workload.ScaleSize(f.scale)); err != nil {
 		return workload, err
 	}
 	fullSize := workload
 	overrideIfGiven(command, "grants", &workload.GrantCount, f.overrides.GrantCount)
 	if scale := float64(workload.GrantCount) / float64(fullSize.GrantCount); scale < 1 {
+		workload.HostCount = int(math.Ceil(scale * float64(fullSize.HostCount)))
 		workload.GroupCount = int(math.Ceil(scale * float64(fullSize.GroupCount)))
 		workload.ConnectionCount = max(int(scale*float64(fullSize.ConnectionCount)), min(minBenchConnections, fullSize.ConnectionCount))
 	}
@@ -166,6 +199,11 @@ func (f *benchFlags) getWorkload(command *cobra.Command) (bench.Workload, error)
 		workload.ConnectionCount = 1
 	}
 	overrideIfGiven(command, "connections", &workload.ConnectionCount, f.overrides.ConnectionCount)
+	if command.Flags().Changed("connections") || f.setup.AgentCount > 0 || f.overrides.Interface == bench.InterfaceInProcess {
+		workload.HostCount = 0
+	}
+	overrideIfGiven(command, "hosts", &workload.HostCount, f.overrides.HostCount)
+	overrideIfGiven(command, "write-cost-duration", &workload.WriteCostDuration, f.overrides.WriteCostDuration)
 	overrideIfGiven(command, "duration", &workload.Duration, f.overrides.Duration)
 	overrideIfGiven(command, "check-rate", &workload.CheckRate, f.overrides.CheckRate)
 	overrideIfGiven(command, "write-rate", &workload.WriteRate, f.overrides.WriteRate)
@@ -200,9 +238,7 @@ func (f *benchFlags) runBenchmark(command *cobra.Command) (err error) {
 	if f.setup.RoundTrips, err = parseRoundTrips(f.roundTrips); err != nil {
 		return err
 	}
-	if f.workloadName == bench.Polaris10x && !command.Flags().Changed("replica-cores") {
-		f.setup.CoresPerReplica = 8
-	}
+	f.applyDeployment(command)
 	f.options.Progress = command.ErrOrStderr()
 	ctx, stopSignals := withStopSignals(command)
 	defer stopSignals()

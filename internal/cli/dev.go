@@ -135,7 +135,12 @@ func addRoundTripsFlag(command *cobra.Command, values *[]time.Duration) {
 func addTopologyFlags(command *cobra.Command, options *devcluster.Options, usageSuffix string) {
 	flags := command.Flags()
 	flags.IntVar(&options.VoterCount, "voters", 0, "the `count` of voters; only 5 is supported"+usageSuffix)
-	flags.IntVar(&options.ConfirmerCount, "confirmer-count", 0, "the `count` of replicas that confirm a check; only 0 is supported"+usageSuffix)
+	flags.IntVar(
+		&options.ConfirmerCount,
+		"confirmer-count",
+		0,
+		"the `count` of replicas that confirm a check; only 0 is supported"+usageSuffix,
+	)
 	flags.IntVar(&options.CheckReplicas, "check-replicas", 0, "the `count` of non-voting nodes r1, r2, ..."+usageSuffix)
 	flags.DurationVar(&options.ZoneRoundTrip, "zone-rtt", 0, "the round trip between two nodes of one site"+usageSuffix)
 }

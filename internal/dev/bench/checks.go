@@ -99,7 +99,7 @@ func (g *checkGenerator) drawQuery(kind float64, variation uint32, now history.T
 	case kind >= otherSubjectLimit && !n.isParent():
 		query.Action = "delete"
 	default:
-		query.Subject = g.getSubject(grantNumber(variation | 1))
+		query.Subject = g.formatSubject(g.getSubjectNumber(grantNumber(variation | 1)))
 	}
 	return query, 0
 }
@@ -136,17 +136,32 @@ func (g *checkGenerator) drawPopularGrant(now history.Time) grantNumber {
 	return n
 }
 
-// startChecks adds to pacers as many as site needs to send rate checks per second in [start, end).
-func (d *Driver) startChecks(ctx context.Context, pacers *sync.WaitGroup, site *siteLoad, start, end history.Time, rate float64) {
-	pacerCount := int(countPacers(rate, len(site.checkers)))
+// startChecks adds to pacers as many as hosts need to send rate checks per second in [start, end).
+func (d *Driver) startChecks(
+	ctx context.Context, pacers *sync.WaitGroup, meter *siteMeter, hosts []Checker, start, end history.Time, rate float64,
+) {
+	hostGroups := [][]Checker{hosts}
+	if busyCount := scaleCount(len(hosts), d.workload.BusyHostShare); d.workload.BusyHostShare > 0 && busyCount < len(hosts) {
+		hostGroups = [][]Checker{hosts[:busyCount], hosts[busyCount:]}
+	}
+	for _, group := range hostGroups {
+		d.startEvenChecks(ctx, pacers, meter, group, start, end, rate/float64(len(hostGroups)))
+	}
+}
+
+// startEvenChecks is startChecks for hosts that have equal rates.
+func (d *Driver) startEvenChecks(
+	ctx context.Context, pacers *sync.WaitGroup, meter *siteMeter, hosts []Checker, start, end history.Time, rate float64,
+) {
+	pacerCount := int(countPacers(rate, len(hosts)))
 	for index := range pacerCount {
-		random, checkers, share := d.newRandom(), site.checkers, 1/float64(pacerCount)
+		random, checkers, share := d.newRandom(), hosts, 1/float64(pacerCount)
 		if count := len(checkers); pacerCount <= count {
 			// Pacers that share a client contend for its lock.
 			checkers = checkers[index*count/pacerCount : (index+1)*count/pacerCount]
 			share = float64(len(checkers)) / float64(count)
 		}
-		pacers.Go(func() { d.sendChecks(ctx, site.meter, checkers, start, end, rate*share, random) })
+		pacers.Go(func() { d.sendChecks(ctx, meter, checkers, start, end, rate*share, random) })
 	}
 }
 

@@ -70,12 +70,8 @@ func NewClusterTarget(options ClusterOptions) (*ClusterTarget, error) {
 	if uris := keyPair.Leaf.URIs; len(uris) == 1 && uris[0].Scheme == "spiffe" {
 		t.caller = uris[0].String()
 	}
+	t.sites = slices.DeleteFunc(listSites(description.Nodes), func(site Site) bool { return options.Site != "" && site.Name != options.Site })
 	for _, node := range description.Nodes {
-		if i := slices.IndexFunc(t.sites, func(site Site) bool { return site.Name == node.Site }); i >= 0 {
-			t.sites[i].ReplicaCount++
-		} else if options.Site == "" || options.Site == node.Site {
-			t.sites = append(t.sites, Site{Name: node.Site, ReplicaCount: 1})
-		}
 		statusClient, err := client.New(
 			client.Config{Endpoints: []client.Endpoint{{Address: node.GRPCAddress}}, TLSConfig: tlsConfig, DisableDiscovery: true},
 		)
@@ -89,7 +85,7 @@ func NewClusterTarget(options ClusterOptions) (*ClusterTarget, error) {
 		t.agentCursors[site.Name] = new(atomic.Uint64)
 		t.agentCursors[site.Name].Store(uint64(rand.Uint32()))
 		if options.KeepRemoteStandby {
-			t.sites[i].StandbyCount = countSites(description.Nodes) - 1
+			t.sites[i].StandbyCount = len(listSites(description.Nodes)) - 1
 		}
 	}
 	if len(t.sites) == 0 {
@@ -98,12 +94,15 @@ func NewClusterTarget(options ClusterOptions) (*ClusterTarget, error) {
 	return t, nil
 }
 
-func countSites(nodes []config.NodeEndpoints) int {
-	sites := map[string]bool{}
+func listSites(nodes []config.NodeEndpoints) (sites []Site) {
 	for _, node := range nodes {
-		sites[node.Site] = true
+		if i := slices.IndexFunc(sites, func(site Site) bool { return site.Name == node.Site }); i >= 0 {
+			sites[i].ReplicaCount++
+		} else {
+			sites = append(sites, Site{Name: node.Site, ReplicaCount: 1})
+		}
 	}
-	return len(sites)
+	return sites
 }
 
 // Close closes the connections that SampleServers uses.
@@ -203,11 +202,7 @@ func (t *ClusterTarget) SampleServers(ctx context.Context) []ServerSample {
 	var samplers sync.WaitGroup
 	for i, node := range t.options.Description.Nodes {
 		samplers.Go(func() {
-			if t.options.GetPID != nil {
-				if pid, err := t.options.GetPID(node.Name); err == nil {
-					samples[i] = SampleProcess(pid)
-				}
-			}
+			samples[i] = t.sampleNodeProcess(node.Name)
 			samples[i].Name, samples[i].Site = node.Name, node.Site
 			if status, err := t.statusClients[i].GetStatus(ctx); err == nil {
 				samples[i].LeaseCheckCount, samples[i].QuorumCheckCount = status.GetLeaseCheckCount(), status.GetQuorumCheckCount()
@@ -216,6 +211,16 @@ func (t *ClusterTarget) SampleServers(ctx context.Context) []ServerSample {
 	}
 	samplers.Wait()
 	return samples
+}
+
+// sampleNodeProcess returns zeros unless the node runs on this machine.
+func (t *ClusterTarget) sampleNodeProcess(name string) ServerSample {
+	if t.options.GetPID != nil {
+		if pid, err := t.options.GetPID(name); err == nil {
+			return SampleProcess(pid)
+		}
+	}
+	return ServerSample{}
 }
 
 type sdkWriter struct{ *client.Client }

@@ -48,6 +48,8 @@ type Driver struct {
 	clock           runClock
 	population      *population
 	sites           []*siteClients
+	// lastPreloadedNumber is that of the last grant that was written before the load.
+	lastPreloadedNumber grantNumber
 	// shardCount is the number of Drivers that share the load.
 	shardCount int
 	// streamCount numbers the random streams, each of which is derived from the seed.
@@ -63,6 +65,8 @@ type siteClients struct {
 	share    float64
 	writer   Writer
 	checkers []Checker
+	// movedHosts are the further checkers that connect during a load.
+	movedHosts []Checker
 }
 
 // siteLoad is a site during one load.
@@ -70,26 +74,24 @@ type siteLoad struct {
 	*siteClients
 	meter  *siteMeter
 	others []*siteLoad
+	// omitsFirstChecks suppresses the checks that follow the acknowledgements of grants.
+	omitsFirstChecks bool
 }
 
 // NewDriver connects one writer per site.
 func NewDriver(ctx context.Context, target Target, workload Workload, record *history.History) (*Driver, error) {
-	if err := workload.Validate(); err != nil {
+	if err := errors.Join(workload.Validate(), workload.validateSites(target.GetSites())); err != nil {
 		return nil, err
 	}
 	d := &Driver{target: target, workload: workload, history: record, clock: runClock{time.Now()}, shardCount: 1}
 	d.finishRecording = func() error { return nil }
 	d.population = newPopulation(&workload, fmt.Sprintf("run-%08x", rand.Uint32()), target.GetCaller())
-	replicaCount := 0
-	for _, site := range target.GetSites() {
-		replicaCount += site.ReplicaCount
-	}
 	for _, site := range target.GetSites() {
 		writer, err := target.NewWriter(ctx, site.Name)
 		if err != nil {
 			return nil, errors.Join(fmt.Errorf("connect a writer at site %q: %w", site.Name, err), d.Close())
 		}
-		d.sites = append(d.sites, &siteClients{Site: site, share: float64(site.ReplicaCount) / float64(replicaCount), writer: writer})
+		d.sites = append(d.sites, &siteClients{Site: site, share: workload.getTrafficShare(site, target.GetSites()), writer: writer})
 	}
 	return d, nil
 }
@@ -122,15 +124,24 @@ func (d *Driver) LoadGrants(ctx context.Context, onProgress func(grantCount int)
 	if err := d.loadTeams(ctx); err != nil {
 		return err
 	}
+	random := d.newRandom()
+	return d.loadPlannedGrants(ctx, d.workload.GrantCount, onProgress, func(now history.Time) *plannedWrite {
+		return d.planGrant(d.workload.drawRemainingLifetime(random), now, random)
+	})
+}
+
+// loadPlannedGrants writes grantCount results of plan in batches.
+func (d *Driver) loadPlannedGrants(
+	ctx context.Context, grantCount int, onProgress func(grantCount int), plan func(now history.Time) *plannedWrite,
+) error {
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(max(1, loadConcurrency/d.shardCount))
-	random := d.newRandom()
-	for batchNumber, remaining := 0, d.workload.GrantCount; remaining > 0 && groupContext.Err() == nil; batchNumber++ {
+	for batchNumber, remaining := 0, grantCount; remaining > 0 && groupContext.Err() == nil; batchNumber++ {
 		// The first batches are small, so that a small population also has parents to delegate from.
 		batch := make([]*plannedWrite, min(remaining, loadBatchSize, familySize+batchNumber*batchNumber))
 		now := d.clock.getTime()
 		for i := range batch {
-			batch[i] = d.planGrant(d.workload.drawRemainingLifetime(random), now, random)
+			batch[i] = plan(now)
 		}
 		remaining -= len(batch)
 		group.Go(func() error {
@@ -147,6 +158,7 @@ func (d *Driver) LoadGrants(ctx context.Context, onProgress func(grantCount int)
 	if err := errors.Join(group.Wait(), ctx.Err()); err != nil {
 		return fmt.Errorf("load grants: %w", err)
 	}
+	d.lastPreloadedNumber = d.population.getLastNumber()
 	return nil
 }
 
@@ -158,8 +170,7 @@ func (d *Driver) Connect(ctx context.Context, transport Interface) error {
 	var group errgroup.Group
 	group.SetLimit(connectConcurrency)
 	for _, site := range d.sites {
-		site.checkers = make([]Checker,
-			max(1, int(math.Round(float64(d.workload.ConnectionCount)*site.share))/(site.ReplicaCount+site.StandbyCount)))
+		site.checkers = make([]Checker, d.workload.countHosts(site.Site, d.target.GetSites()))
 		for i := range site.checkers {
 			group.Go(func() error {
 				checker, err := d.target.NewChecker(ctx, site.Name, transport)
@@ -178,12 +189,12 @@ func (d *Driver) closeCheckers() error {
 	var group errgroup.Group
 	group.SetLimit(connectConcurrency)
 	for _, site := range d.sites {
-		for _, checker := range site.checkers {
+		for _, checker := range slices.Concat(site.checkers, site.movedHosts) {
 			if checker != nil {
 				group.Go(checker.Close)
 			}
 		}
-		site.checkers = nil
+		site.checkers, site.movedHosts = nil, nil
 	}
 	return group.Wait()
 }
@@ -214,12 +225,10 @@ func (d *Driver) startRecordedLoad(ctx context.Context, window window, checkRate
 	var pacers sync.WaitGroup
 	for _, site := range d.newSiteLoads(window) {
 		load.meters, site.meter.phase = append(load.meters, site.meter), phase
-		d.startChecks(ctx, &pacers, site, window.warmUpStart, window.end, checkRate*site.share)
-		writeRandom := d.newRandom()
-		pacers.Go(func() {
-			plan := func(now history.Time) *plannedWrite { return d.planWrite(now, writeRandom) }
-			d.sendWrites(ctx, site, window.warmUpStart, window.end, w.WriteRate*site.share, writeRandom, plan)
-		})
+		d.startTraffic(ctx, &pacers, site, checkRate)
+		if d.population.cascadeParent != 0 && site.siteClients == d.sites[0] {
+			d.startCascadeRevoke(ctx, &pacers, site)
+		}
 		stormWrites := d.startStorm(ctx, &pacers, site)
 		if w.Name == StormOutage {
 			d.startOutageLoad(ctx, &pacers, site, stormWrites)

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -17,6 +18,10 @@ type Fault struct {
 	Name string
 	// Inject applies the fault, and returns the affected nodes and a function that ends it.
 	Inject func(ctx context.Context) (nodes []string, repair func(context.Context) error, err error)
+	// span, unless it is empty, replaces the slot that runFaults would give the fault.
+	span timeSpan
+	// neededOperator, if not nil, is set by the repair.
+	neededOperator *bool
 }
 
 // FaultRecord places an injected fault on the time axis of the per-second series.
@@ -27,6 +32,8 @@ type FaultRecord struct {
 	RepairSecond float64  `json:"repair_second"`
 	// RecoveredSecond is when every node could decide checks again.
 	RecoveredSecond float64 `json:"recovered_second"`
+	// NeededOperator is true if the cluster recovered only after the benchmark had confirmed its disks.
+	NeededOperator bool `json:"needed_operator,omitempty"`
 	// The remaining fields cover all sites, from the second of the injection to that of the recovery.
 	FailedCheckCount uint64       `json:"failed_check_count"`
 	WorstSecondP99   Milliseconds `json:"worst_second_p99_ms"`
@@ -58,9 +65,11 @@ func runFaults(
 	duration time.Duration,
 ) (records []FaultRecord, skipped []string, err error) {
 	slot := duration / time.Duration(len(faults))
-	faultDuration := slot * 2 / 5
 	for i, fault := range faults {
-		if wait.Sleep(ctx, time.Until(start.Add(slot*time.Duration(i)+slot/5))) != nil {
+		slotStart := slot * time.Duration(i)
+		span := cmp.Or(fault.span, timeSpan{slotStart + slot/5, slotStart + slot*3/5})
+		faultDuration := span.end - span.start
+		if wait.Sleep(ctx, time.Until(start.Add(span.start))) != nil {
 			return records, skipped, ctx.Err()
 		}
 		if time.Since(start)+faultDuration > duration {
@@ -92,5 +101,6 @@ func injectAndRepairFault(ctx context.Context, fault Fault, start time.Time, fau
 		return record, fmt.Errorf("recover from fault %q on %q: %w", fault.Name, nodes, err)
 	}
 	record.RecoveredSecond = time.Since(start).Seconds()
+	record.NeededOperator = fault.neededOperator != nil && *fault.neededOperator
 	return record, nil
 }

@@ -23,15 +23,18 @@ var (
 	killNodes, startNodes   = applyToEachNode((*devCluster).Kill), applyToEachNode((*devCluster).Start)
 	pauseNodes, resumeNodes = applyToEachNode((*devCluster).Pause), applyToEachNode((*devCluster).Resume)
 	stopNodes, killWitness  = applyToEachNode((*devCluster).Stop), applyToEachNode((*devCluster).KillWitness)
+	freezeNodes, thawNodes  = applyToEachNode((*devCluster).Freeze), applyToEachNode((*devCluster).Thaw)
 	// A machine without power closes no connection, so its replica is paused until the repair kills it.
 	powerOffNodes = chainActions(pauseNodes, isolateNodes, killWitness)
 	powerOnNodes  = chainActions(killNodes, healPartitions, startNodes)
 )
 
-var faultKinds = map[string]struct {
+type faultKind struct {
 	selectNodes    nodeSelector
 	inject, repair faultAction
-}{
+}
+
+var faultKinds = map[string]faultKind{
 	"kill-leader":        {selectLeader, killNodes, startNodes},
 	"stop-leader":        {selectLeader, stopNodes, startNodes},
 	"pause-leader":       {selectLeader, pauseNodes, resumeNodes},
@@ -46,6 +49,9 @@ var faultKinds = map[string]struct {
 	"pause-site":         {selectSite, pauseNodes, resumeNodes},
 	"cut-off-site":       {selectSite, isolateNodes, healPartitions},
 	"power-off-site":     {selectSite, powerOffNodes, powerOnNodes},
+	"freeze-leader":      {selectLeader, freezeNodes, thawNodes},
+	"freeze-follower":    {selectFollower, freezeNodes, thawNodes},
+	"freeze-two-of-site": {selectTwoOfSite, freezeNodes, thawNodes},
 	"kill-witness":       {selectLeader, killWitness, startNodes},
 	"pause-witness":      {selectFollower, setWitnessMode(witness.ModeFrozen), setWitnessMode(witness.ModeOK)},
 	"cut-off-witness":    {selectLeader, setWitnessMode(witness.ModeSilent), setWitnessMode(witness.ModeOK)},
@@ -60,27 +66,26 @@ var FailoverFaultNames = []string{
 }
 
 // ListFaultNames returns the valid elements of Workload.FaultNames.
-func ListFaultNames() []string { return slices.Sorted(maps.Keys(faultKinds)) }
+func ListFaultNames() []string {
+	return append(slices.Sorted(maps.Keys(faultKinds)), scheduledFaultNames...)
+}
 
-func newClusterFaults(cluster *devCluster, names []string, site string) (faults []Fault) {
-	for _, name := range names {
-		kind := faultKinds[name]
-		inject := func(ctx context.Context) ([]string, func(context.Context) error, error) {
-			leader, err := cluster.GetLeader(ctx)
-			if err != nil {
-				return nil, nil, err
-			}
-			nodes := kind.selectNodes(cluster, leader, cmp.Or(site, leader[:1]))
-			return nodes, func(ctx context.Context) error {
-				if err := kind.repair(ctx, cluster, nodes); err != nil {
-					return err
-				}
-				return cluster.WaitUntilReady(ctx)
-			}, kind.inject(ctx, cluster, nodes)
+// newFault returns a fault of this kind. site, if set, replaces that of the leader.
+func (k faultKind) newFault(cluster *devCluster, name, site string) Fault {
+	inject := func(ctx context.Context) ([]string, func(context.Context) error, error) {
+		leader, err := cluster.GetLeader(ctx)
+		if err != nil {
+			return nil, nil, err
 		}
-		faults = append(faults, Fault{strings.ReplaceAll(name, "-", " "), inject})
+		nodes := k.selectNodes(cluster, leader, cmp.Or(site, leader[:1]))
+		return nodes, func(ctx context.Context) error {
+			if err := k.repair(ctx, cluster, nodes); err != nil {
+				return err
+			}
+			return cluster.WaitUntilReady(ctx)
+		}, k.inject(ctx, cluster, nodes)
 	}
-	return faults
+	return Fault{Name: strings.ReplaceAll(name, "-", " "), Inject: inject}
 }
 
 func selectLeader(_ *devCluster, leader, _ string) []string { return []string{leader} }
@@ -96,6 +101,12 @@ func selectSite(cluster *devCluster, _, site string) (nodes []string) {
 		}
 	}
 	return nodes
+}
+
+// selectTwoOfSite returns the first node of site, which is a voter, and the last, which is a check replica if site has one.
+func selectTwoOfSite(cluster *devCluster, leader, site string) []string {
+	nodes := selectSite(cluster, leader, site)
+	return slices.Compact([]string{nodes[0], nodes[len(nodes)-1]})
 }
 
 func isolateNodes(ctx context.Context, cluster *devCluster, nodes []string) error {

@@ -40,6 +40,8 @@ type Measurement struct {
 	ServerUsage
 	Generator GeneratorUsage    `json:"generator"`
 	Sites     []SiteMeasurement `json:"sites"`
+	// meters has the raw counts of each of Sites.
+	meters []*siteMeter
 }
 
 // ServerUsage is zero for what the target cannot sample.
@@ -58,6 +60,8 @@ type GeneratorUsage struct {
 	Lateness  Latency `json:"lateness"`
 	CoreCount float64 `json:"busy_core_count"`
 	GCCount   uint32  `json:"gc_count"`
+	// CPUPerCheck divides all CPU time of the generator, including that for writes, by the checks sent.
+	CPUPerCheck float64 `json:"cpu_per_check_us"`
 }
 
 // SiteMeasurement is what the clients of one site saw.
@@ -71,6 +75,8 @@ type SiteMeasurement struct {
 	Grants         Latency      `json:"grants"`
 	Revokes        Latency      `json:"revokes"`
 	Retries        Latency      `json:"retries"`
+	HostStarts     Latency      `json:"host_starts,omitzero"`
+	CascadeRevokes Latency      `json:"cascade_revokes,omitzero"`
 	WorstSecondP99 Milliseconds `json:"worst_second_p99_ms"`
 	LongestOutage  Milliseconds `json:"longest_outage_ms"`
 	ServerUsage
@@ -100,7 +106,7 @@ func (l *loadRecord) summarizeLoad() *Measurement {
 	used := l.usage
 	m := &Measurement{
 		StartTime: time.Unix(0, int64(l.window.start)).UTC(), DurationSeconds: max(used.elapsed, 0).Seconds(),
-		FailureCounts: map[string]uint64{}, StealShare: used.stealShare,
+		FailureCounts: map[string]uint64{}, StealShare: used.stealShare, meters: l.meters,
 	}
 	var lateness histogram
 	var total siteUsage
@@ -132,6 +138,7 @@ func (l *loadRecord) summarizeLoad() *Measurement {
 		lateness.summarizeLatency(),
 		computeRatio(used.generatorCPUTime.Seconds(), m.DurationSeconds),
 		used.generatorGCCount,
+		computeRatio(uint64(used.generatorCPUTime.Microseconds()), m.CheckCount),
 	}
 	return m
 }
@@ -154,14 +161,12 @@ func newSiteMeasurement(meter *siteMeter, servers *siteUsage) SiteMeasurement {
 		Site: meter.name, Uncontended: meter.classes[uncontendedClass].summarizeLatency(),
 		Contended: meter.classes[contendedClass].summarizeLatency(), AfterAck: meter.classes[afterAcknowledgementClass].summarizeLatency(),
 		Grants: meter.grants.summarizeLatency(), Retries: meter.retries.summarizeLatency(),
+		HostStarts: meter.hostStarts.summarizeLatency(), CascadeRevokes: meter.cascadeRevokes.summarizeLatency(),
 		LongestOutage: toMilliseconds(meter.getLongestOutage()),
 	}
-	var total secondMeter
+	total := mergeSeconds(meter.seconds)
 	for i := range meter.seconds {
 		second := &meter.seconds[i]
-		total.checks.addHistogram(&second.checks)
-		total.lateChecks.addHistogram(&second.lateChecks)
-		total.revokes.addHistogram(&second.revokes)
 		checks := second.checks.summarizeLatency()
 		site.WorstSecondP99 = max(site.WorstSecondP99, checks.P99)
 		site.Series = append(site.Series, SecondMeasurement{

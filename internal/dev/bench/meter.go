@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,7 +24,7 @@ const (
 	uncontendedClass checkClass = iota
 	// contendedClass is a check that was sent or answered while a write of its key was in flight.
 	contendedClass
-	// afterAcknowledgementClass is a check of a grant that has just been acknowledged at another site.
+	// afterAcknowledgementClass is a check of a grant that has just been acknowledged.
 	afterAcknowledgementClass
 	checkClassCount
 )
@@ -38,6 +39,11 @@ func newWindow(warmUpStart history.Time, warmUp, duration time.Duration) window 
 
 // getTime returns the time at offset from the start of the measurement.
 func (w window) getTime(offset time.Duration) history.Time { return w.start + history.Time(offset) }
+
+// drawTime returns a uniformly drawn time of span.
+func (w window) drawTime(span timeSpan, random *rand.Rand) history.Time {
+	return w.getTime(span.start + time.Duration(random.Float64()*float64(span.end-span.start)))
+}
 
 func (w window) isMeasured(scheduled history.Time) bool {
 	return scheduled >= w.start && scheduled < w.end
@@ -54,7 +60,9 @@ type siteMeter struct {
 	classes         [checkClassCount]histogram
 	lateness        histogram
 	grants, retries histogram
-	deniedCount     atomic.Uint64
+	// hostStarts holds the time that each moved host took to connect. cascadeRevokes holds the revoke of the fault mass-endings.
+	hostStarts, cascadeRevokes histogram
+	deniedCount                atomic.Uint64
 	// phase is nil outside the workload Overload.
 	phase *phaseMeter
 
@@ -77,6 +85,16 @@ func (s *secondMeter) summarizeWithoutDeadline() Latency {
 	merged.addHistogram(&s.lateChecks)
 	merged.failedCount.Add(-s.lateChecks.summarizeLatency().Count)
 	return merged.summarizeLatency()
+}
+
+func mergeSeconds(seconds []secondMeter) *secondMeter {
+	total := &secondMeter{}
+	for i := range seconds {
+		total.checks.addHistogram(&seconds[i].checks)
+		total.lateChecks.addHistogram(&seconds[i].lateChecks)
+		total.revokes.addHistogram(&seconds[i].revokes)
+	}
+	return total
 }
 
 func newSiteMeter(name string, w window) *siteMeter {
@@ -177,7 +195,7 @@ type meterSnapshot struct {
 
 // visitCounters calls visit for every counter, in an order that depends only on the window.
 func (m *siteMeter) visitCounters(visit func(*atomic.Uint64)) {
-	histograms := []*histogram{&m.lateness, &m.grants, &m.retries}
+	histograms := []*histogram{&m.lateness, &m.grants, &m.retries, &m.hostStarts, &m.cascadeRevokes}
 	for i := range m.classes {
 		histograms = append(histograms, &m.classes[i])
 	}

@@ -96,7 +96,7 @@ func TestPreloadedGrantsExpireAtTheSteadyStateRate(t *testing.T) {
 	random, expiredCount := rand.New(rand.NewPCG(1, 2)), 0
 	const sampleCount, period = 300_000, 10 * time.Minute
 	for range sampleCount {
-		if workload.drawRemainingLifetime(random) < period {
+		if workload.drawRemainingLifetime(random).Duration < period {
 			expiredCount++
 		}
 	}

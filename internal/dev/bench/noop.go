@@ -61,7 +61,7 @@ func ServeNoopNode(ctx context.Context, settings *config.Config) error {
 }
 
 // startNoopTarget starts `grantd bench serve-noop` for each node, on equal parts of cores.
-func startNoopTarget(ctx context.Context, directory string, nodes []string, cores CoreRange) (_ *noopTarget, err error) {
+func startNoopTarget(ctx context.Context, directory string, nodes []devcluster.Node, cores CoreRange) (_ *noopTarget, err error) {
 	description, err := writeNoopCredentials(directory)
 	if err != nil {
 		return nil, err
@@ -81,7 +81,7 @@ func startNoopTarget(ctx context.Context, directory string, nodes []string, core
 		}
 	}()
 	coresPerNode := cores.Count / len(nodes)
-	for i, name := range nodes {
+	for i, node := range nodes {
 		port := firstPort + 2*i
 		command := exec.CommandContext(ctx, executable, "bench", "serve-noop", "--directory", directory, "--port", strconv.Itoa(port))
 		command.Stderr = os.Stderr
@@ -90,14 +90,12 @@ func startNoopTarget(ctx context.Context, directory string, nodes []string, core
 			return nil, err
 		}
 		if err := command.Start(); err != nil {
-			return nil, fmt.Errorf("start the no-op server %s: %w", name, err)
+			return nil, fmt.Errorf("start the no-op server %s: %w", node.Name, err)
 		}
-		t.processes[name] = command
+		t.processes[node.Name] = command
 		settings := newNoopSettings(directory, port)
-		description.Nodes = append(
-			description.Nodes,
-			config.NodeEndpoints{Name: name, Site: name[:1], GRPCAddress: settings.GRPCListen, HTTPURL: "https://" + settings.HTTPListen},
-		)
+		node.GRPCAddress, node.HTTPURL = settings.GRPCListen, "https://"+settings.HTTPListen
+		description.Nodes = append(description.Nodes, node)
 	}
 	cluster, err := NewClusterTarget(
 		ClusterOptions{Description: description, GetPID: func(node string) (int, error) { return t.processes[node].Process.Pid, nil }},

@@ -50,7 +50,8 @@ type OutageResult struct {
 func (d *Driver) startOutageLoad(ctx context.Context, pacers *sync.WaitGroup, site *siteLoad, stormWrites *writeQueue) {
 	schedule, meter := d.workload.getOutageSchedule(), site.meter
 	d.startReissue(ctx, pacers, site, stormWrites)
-	d.startChecks(ctx, pacers, site, meter.getTime(schedule.burstStart), meter.getTime(schedule.burstEnd), d.workload.BurstRate*site.share)
+	burstStart, burstEnd := meter.getTime(schedule.burstStart), meter.getTime(schedule.burstEnd)
+	d.startChecks(ctx, pacers, meter, site.checkers, burstStart, burstEnd, d.workload.BurstRate*site.share)
 	random := d.newRandom()
 	planRevoke := func(now history.Time) *plannedWrite {
 		if parent := d.population.drawLiveGrant(random, familySize, now); parent != 0 {

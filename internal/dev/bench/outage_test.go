@@ -12,7 +12,7 @@ import (
 func TestStormOutageReissuesRevokesAndBursts(t *testing.T) {
 	target, options := newFakeTarget(), newTestOptions(t, StormOutage)
 	options.Workload.WriteRate = 0
-	options.Faults = []Fault{{"none", func(context.Context) ([]string, func(context.Context) error, error) {
+	options.Faults = []Fault{{Name: "none", Inject: func(context.Context) ([]string, func(context.Context) error, error) {
 		return nil, func(context.Context) error { return nil }, nil
 	}}}
 	result := requireRun(t, target, options)

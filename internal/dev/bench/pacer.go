@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"polaris.example/grantd/internal/base/wait"
 	"polaris.example/grantd/internal/dev/history"
 )
 
@@ -24,6 +25,11 @@ func (c runClock) getTime() history.Time {
 	return history.Time(c.origin.UnixNano() + int64(time.Since(c.origin)))
 }
 
+// sleepUntil uses a Go timer, and so can return a millisecond late.
+func (c runClock) sleepUntil(ctx context.Context, due history.Time) error {
+	return wait.Sleep(ctx, time.Duration(due-c.getTime()))
+}
+
 // paceArrivals calls send for each arrival of a Poisson process in [start, end).
 // The schedule depends only on random, so a late send does not delay the next.
 //
@@ -36,7 +42,8 @@ func (c runClock) paceArrivals(
 	random *rand.Rand,
 	send func(scheduled, now history.Time),
 ) {
-	if rate <= 0 {
+	// A pacer of a later segment needs no thread yet.
+	if rate <= 0 || c.sleepUntil(ctx, start-history.Time(pacerLeadTime)) != nil {
 		return
 	}
 	if rate < maxLockedRate {

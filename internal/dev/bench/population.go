@@ -15,7 +15,6 @@ import (
 )
 
 const (
-	grantsPerSubject = 3_000_000.0 / 128_000
 	// Of every familySize grant numbers, the first is a parent that the caller holds, and the next two are delegations.
 	familySize = 16
 	// maxProbeCount bounds the search for a grant in a given state.
@@ -43,8 +42,10 @@ type grantState struct {
 	// writeCount is the number of writes in flight that change the grant.
 	writeCount atomic.Int32
 	isRevoked  atomic.Bool
-	idLength   uint8
-	id         [31]byte
+	// isJob is that of the grant's Lifetime.
+	isJob    atomic.Bool
+	idLength uint8
+	id       [31]byte
 }
 
 type subjectState struct {
@@ -62,6 +63,8 @@ type population struct {
 	busyKeys          busyKeys
 	teams             teams
 	lastNumber        atomic.Uint32
+	// cascadeParent is the grant that the fault mass-endings revokes. It is set before the load, whose other writes avoid it.
+	cascadeParent grantNumber
 	// Checks draw their contended targets and some of their denials from these.
 	recentlyWritten, recentlyRevoked, recentlyExpired recentGrants
 }
@@ -82,7 +85,7 @@ func (r *recentGrants) drawGrant(random *rand.Rand, window uint32) grantNumber {
 }
 
 func newPopulation(workload *Workload, namespace, caller string) *population {
-	subjectCount := 2 + int(float64(workload.GrantCount)/grantsPerSubject)
+	subjectCount := 2 + int(float64(workload.GrantCount)/workload.GrantsPerSubject)
 	return &population{
 		namespace: namespace, caller: caller, seed: workload.Seed,
 		busyKeys: newBusyKeys(workload.BusyKeyCount, namespace),
@@ -99,6 +102,18 @@ func (p *population) allocateNumber() grantNumber {
 	}
 	return 0
 }
+
+// allocateJobNumber is allocateNumber for a job, which cannot have the number of a parent.
+func (p *population) allocateJobNumber() grantNumber {
+	n := p.allocateNumber()
+	for n != 0 && n.isParent() {
+		n = p.allocateNumber()
+	}
+	p.grants[n].isJob.Store(n != 0)
+	return n
+}
+
+func (p *population) isJob(n grantNumber) bool { return p.grants[n].isJob.Load() }
 
 func (p *population) getLastNumber() grantNumber {
 	return grantNumber(min(p.lastNumber.Load(), uint32(len(p.grants)-1)))
@@ -120,7 +135,20 @@ func (p *population) getSubjectNumber(n grantNumber) int {
 	return 1 + int(uniform*uniform*float64(len(p.subjects)-1))
 }
 
-func (p *population) getSubject(n grantNumber) string { return p.formatSubject(p.getSubjectNumber(n)) }
+func (p *population) getSubject(n grantNumber) string {
+	if p.isJob(n) {
+		return "job:" + strconv.Itoa(int(n)) + "@" + p.namespace + ".example"
+	}
+	return p.formatSubject(p.getSubjectNumber(n))
+}
+
+// getSubjectState returns the caller's state for a job, because no write revokes either subject.
+func (p *population) getSubjectState(n grantNumber) *subjectState {
+	if p.isJob(n) {
+		return &p.subjects[0]
+	}
+	return &p.subjects[p.getSubjectNumber(n)]
+}
 
 func (p *population) formatSubject(number int) string {
 	if number == 0 {
@@ -172,10 +200,17 @@ func (p *population) newQuery(n grantNumber, variation uint32) client.Query {
 // newGrantWrite returns the write that creates n. A delegation for which no parent is live becomes a root grant.
 func (p *population) newGrantWrite(n grantNumber, lifetime time.Duration, now history.Time, random *rand.Rand) *pb.Write {
 	var parent grantNumber
-	if n.isDelegation() {
+	if p.isJob(n) {
+		parent = p.drawLiveGrant(random, familySize, now+history.Time(lifetime)+parentMargin)
+	} else if n.isDelegation() {
 		parent = p.drawLiveGrant(random, familySize, now+parentMargin)
-		p.grants[n].parent.Store(uint32(parent))
 	}
+	return p.newWriteUnderParent(n, parent, lifetime, now)
+}
+
+// newWriteUnderParent returns the delegation that creates n, or the root grant if parent is zero.
+func (p *population) newWriteUnderParent(n, parent grantNumber, lifetime time.Duration, now history.Time) *pb.Write {
+	p.grants[n].parent.Store(uint32(parent))
 	resource := string(p.appendRoot(nil, n, p.hasWildcard(n)))
 	if isSubtree(n) {
 		resource += "/**"
@@ -214,7 +249,8 @@ func (p *population) newGrantWrite(n grantNumber, lifetime time.Duration, now hi
 // drawLiveGrant returns a uniformly drawn multiple of stride that is live at the given time, or zero.
 func (p *population) drawLiveGrant(random *rand.Rand, stride grantNumber, at history.Time) grantNumber {
 	for range maxProbeCount {
-		if n := grantNumber(random.Uint32N(uint32(p.getLastNumber()/stride)+1)) * stride; p.isLive(n, at) && !p.isContended(n) {
+		n := grantNumber(random.Uint32N(uint32(p.getLastNumber()/stride)+1)) * stride
+		if n != p.cascadeParent && p.isLive(n, at) && !p.isContended(n) {
 			return n
 		}
 	}
@@ -242,12 +278,12 @@ func (p *population) isLive(n grantNumber, at history.Time) bool {
 func (p *population) isRevoked(n grantNumber) bool {
 	state, membership := &p.grants[n], p.getMembership(n)
 	return state.isRevoked.Load() || p.grants[state.parent.Load()].isRevoked.Load() ||
-		p.subjects[p.getSubjectNumber(n)].revokedThrough.Load() >= uint32(n) || membership != nil && membership.isRemoved.Load()
+		p.getSubjectState(n).revokedThrough.Load() >= uint32(n) || membership != nil && membership.isRemoved.Load()
 }
 
 // isContended reports whether a write in flight changes the grant, its parent, its subject or its membership.
 func (p *population) isContended(n grantNumber) bool {
 	state, membership := &p.grants[n], p.getMembership(n)
 	return state.writeCount.Load() > 0 || p.grants[state.parent.Load()].writeCount.Load() > 0 ||
-		p.subjects[p.getSubjectNumber(n)].writeCount.Load() > 0 || membership != nil && membership.writeCount.Load() > 0
+		p.getSubjectState(n).writeCount.Load() > 0 || membership != nil && membership.writeCount.Load() > 0
 }

@@ -15,7 +15,11 @@ import (
 )
 
 const (
+	// readBackConcurrency bounds the reads of one site, and the retried writes, that are in flight.
 	readBackConcurrency = 256
+	// A large population gets more workers for its checks, each of which can take a round trip between continents.
+	grantsPerReadBackWorker = 100
+	maxReadBackWorkerCount  = 2048
 	// readBackSampleSize is how many of the untouched preloaded grants are read in addition to being checked.
 	readBackSampleSize = 5000
 )
@@ -30,17 +34,19 @@ func (d *Driver) ReadBack(ctx context.Context) error {
 		return fmt.Errorf("resolve writes with unknown outcomes: %w", err)
 	}
 	group, ctx := errgroup.WithContext(ctx)
+	workerCount := min(max(readBackConcurrency, d.workload.GrantCount/grantsPerReadBackWorker), maxReadBackWorkerCount)
 	for i, site := range d.sites {
 		checker, err := d.target.NewChecker(ctx, site.Name, InterfaceSDK)
 		if err != nil {
 			return errors.Join(fmt.Errorf("connect a checker at site %q: %w", site.Name, err), group.Wait())
 		}
 		defer checker.Close()
-		for worker := range readBackConcurrency {
+		readSlots := make(chan struct{}, readBackConcurrency)
+		for worker := range workerCount {
 			group.Go(func() error {
-				first, stride := grantNumber(1+i+worker*len(d.sites)), grantNumber(readBackConcurrency*len(d.sites))
+				first, stride := grantNumber(1+i+worker*len(d.sites)), grantNumber(workerCount*len(d.sites))
 				for n := first; n <= d.population.getLastNumber(); n += stride {
-					if err := retryCall(ctx, func() error { return d.readBackGrant(ctx, site, checker, n) }); err != nil {
+					if err := retryCall(ctx, func() error { return d.readBackGrant(ctx, site, checker, readSlots, n) }); err != nil {
 						return fmt.Errorf("read back at site %q: %w", site.Name, err)
 					}
 				}
@@ -51,7 +57,7 @@ func (d *Driver) ReadBack(ctx context.Context) error {
 	return group.Wait()
 }
 
-func (d *Driver) readBackGrant(ctx context.Context, site *siteClients, checker Checker, n grantNumber) error {
+func (d *Driver) readBackGrant(ctx context.Context, site *siteClients, checker Checker, readSlots chan struct{}, n grantNumber) error {
 	p, query, checkError := d.population, d.population.newQuery(n, 0), make(chan error, 1)
 	call := history.Call{Start: d.clock.getTime(), Node: site.Name}
 	checker.CheckAsync(query, func(decision client.Decision, err error) {
@@ -62,9 +68,11 @@ func (d *Driver) readBackGrant(ctx context.Context, site *siteClients, checker C
 	isSampled := p.hashValue(uint64(n), 2)%uint64(d.workload.GrantCount) < readBackSampleSize
 	// The checker verifies no reads of grants that can use groups.
 	if err := <-checkError; err != nil || p.teams.groupCount > 0 || !p.isIssued(n) ||
-		(int(n) <= d.workload.GrantCount && !p.isRevoked(n) && !isSampled) {
+		(n <= d.lastPreloadedNumber && !p.isRevoked(n) && !isSampled) {
 		return err
 	}
+	readSlots <- struct{}{}
+	defer func() { <-readSlots }()
 	call.Start = d.clock.getTime()
 	response, err := site.writer.GetGrant(ctx, &pb.GetGrantRequest{GrantId: p.getID(n)})
 	call.End = d.clock.getTime()

@@ -17,6 +17,7 @@ import (
 
 	"polaris.example/grantd/internal/base/version"
 	"polaris.example/grantd/internal/base/wait"
+	"polaris.example/grantd/internal/dev/devcluster"
 )
 
 // Options configures Run.
@@ -43,6 +44,11 @@ type Options struct {
 	HistoryFile string
 	// Progress receives the progress bar and one line per phase.
 	Progress io.Writer
+
+	// loadCoreCount is the number of CPUs of a generator that did not start the servers.
+	loadCoreCount int
+	// deployment is copied to the result.
+	deployment *devcluster.Options
 }
 
 // Result is the report of one run. For saturation, Measurement is the best step of the fastest interface;
@@ -54,11 +60,14 @@ type Result struct {
 	Interface       Interface `json:"interface"`
 	GrantCount      int       `json:"grant_count"`
 	ConnectionCount int       `json:"connection_count"`
+	HostCount       int       `json:"host_count,omitempty"`
 	Seed            uint64    `json:"seed"`
 	ShardCount      int       `json:"shard_count"`
 	// Version and Machine are those of the generator.
 	Version string `json:"version"`
 	Machine string `json:"machine"`
+	// Deployment holds the settings of a dev cluster.
+	Deployment *devcluster.Options `json:"deployment,omitempty"`
 	// Cores is all zeros if nothing was pinned.
 	Cores       CoreLayout `json:"cores"`
 	LoadSeconds float64    `json:"load_seconds"`
@@ -66,6 +75,8 @@ type Result struct {
 	*Measurement
 	Faults        []FaultRecord      `json:"faults,omitempty"`
 	SkippedFaults []string           `json:"skipped_faults,omitempty"`
+	Phases        []TrafficPhase     `json:"phases,omitempty"`
+	WriteCost     *WriteCost         `json:"write_cost,omitempty"`
 	Outage        *OutageResult      `json:"outage,omitempty"`
 	Saturation    []SaturationResult `json:"saturation,omitempty"`
 	Curve         []LoadStep         `json:"curve,omitempty"`
@@ -79,6 +90,7 @@ type Result struct {
 // Run loads the grants, measures the workload and verifies the history. If a fault
 // or the read-back fails, it returns the result so far together with the error.
 func Run(ctx context.Context, target Target, options Options) (*Result, error) {
+	options.Workload.ConnectionCount = options.Workload.countConnections(target.GetSites())
 	w := options.Workload
 	historyDirectory, err := os.MkdirTemp("", "grantd-histories-")
 	if err != nil {
@@ -95,6 +107,7 @@ func Run(ctx context.Context, target Target, options Options) (*Result, error) {
 	result := &Result{
 		Workload: w.Name, Target: options.TargetName, Interface: w.Interface, GrantCount: w.GrantCount, ConnectionCount: w.ConnectionCount,
 		Seed: w.Seed, ShardCount: options.ShardCount, Version: version.Get(), Machine: describeMachine(), Cores: options.Cores,
+		HostCount: w.HostCount, Deployment: options.deployment,
 	}
 
 	loadStart, bar := time.Now(), newProgressBar(options.Progress, w.GrantCount)
@@ -111,6 +124,13 @@ func Run(ctx context.Context, target Target, options Options) (*Result, error) {
 	tunerContext, stopTuner := context.WithCancel(ctx)
 	tuner.Go(func() { reduceGCFrequency(tunerContext, &w, options.ShardCount) })
 	err = runWithWatchers(ctx, target, &options, result, func() error { return measureWorkload(ctx, generator, &options, result) })
+	if cluster, isCluster := target.(*ClusterTarget); isCluster && err == nil && w.WriteCostDuration > 0 {
+		// A replica that does not respond after an overload must not prevent the verification.
+		var costError error
+		if result.WriteCost, costError = measureWriteCost(ctx, generator, cluster, &options); costError != nil {
+			fmt.Fprintln(options.Progress, costError)
+		}
+	}
 	stopTuner()
 	tuner.Wait()
 	if result.Measurement == nil || ctx.Err() != nil {
@@ -180,6 +200,11 @@ func measureLoad(ctx context.Context, generator loadGenerator, options *Options,
 	if err := generator.Connect(ctx, w.Interface); err != nil {
 		return err
 	}
+	if w.hasFault(massEndingsFault) {
+		if err := prepareMassEndings(ctx, generator, options, result.LoadSeconds); err != nil {
+			return err
+		}
+	}
 	runtime.GC()
 	if delay := time.Until(options.StartAt); delay < 0 && !options.StartAt.IsZero() {
 		fmt.Fprintf(options.Progress, "starting %s after the start time\n", -delay.Round(time.Second))
@@ -202,6 +227,7 @@ func measureLoad(ctx context.Context, generator loadGenerator, options *Options,
 	result.Measurement = generator.runLoadAtRate(ctx, w.CheckRate)
 	err := injector.Wait()
 	attributeToFaults(result.Faults, result.Sites)
+	result.Phases = summarizePhases(w.getTrafficSchedule(), result.Measurement)
 	if w.Name == StormOutage {
 		result.Outage = summarizeOutage(w.getOutageSchedule(), result.Sites)
 	}

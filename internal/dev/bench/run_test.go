@@ -162,7 +162,7 @@ func TestRefusedChecksHaveInfiniteLatencyInJSON(t *testing.T) {
 func TestInterruptedFaultIsRepaired(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	isRepaired := false
-	fault := Fault{"kill", func(context.Context) ([]string, func(context.Context) error, error) {
+	fault := Fault{Name: "kill", Inject: func(context.Context) ([]string, func(context.Context) error, error) {
 		cancel()
 		return nil, func(ctx context.Context) error { isRepaired = ctx.Err() == nil; return nil }, nil
 	}}

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"time"
 
@@ -28,6 +29,10 @@ type Setup struct {
 	Directory string
 	// Site, if set, restricts the clients to one site.
 	Site string
+	// Part, unless it is zero, reduces the workload to a part of itself or, with Site, of that site's share.
+	Part Part
+	// HasExternalFaults leaves the injection of the workload's faults to the operator or to another generator.
+	HasExternalFaults bool
 	// KeepRemoteStandby is that of ClusterOptions. A workload with faults implies it.
 	KeepRemoteStandby bool
 	// AgentCount, if positive, is the number of agents that the checks pass through. Each site gets at least one.
@@ -41,11 +46,22 @@ type Setup struct {
 	RoundTrips                                [3]time.Duration
 	DisableLeases, MayFreeze                  bool
 	FirstCore, CoresPerReplica, LoadCoreCount int
+	// Topology supplies the numbers of voters, confirmers and check replicas, and the round trip between zones.
+	Topology devcluster.Options
+}
+
+// getClusterOptions declares nothing for a may-freeze cluster that `grantd init` would not.
+func (s *Setup) getClusterOptions() devcluster.Options {
+	options := s.Topology
+	options.Directory, options.Executable, options.RoundTrips = s.Directory, s.Executable, s.RoundTrips
+	options.DisableLeases, options.MayFreeze, options.OmitOutageDeclaration = s.DisableLeases, s.MayFreeze, s.MayFreeze
+	options.CoresPerReplica, options.FirstCore = s.CoresPerReplica, s.FirstCore
+	return options
 }
 
 // RunBuiltIn runs a workload against the target that options.TargetName names. It pins this process to the load's cores.
 func RunBuiltIn(ctx context.Context, setup Setup, options Options) (result *Result, err error) {
-	isNoop, hasFaults := options.TargetName == TargetNoop, len(options.Workload.FaultNames) > 0
+	isNoop, hasFaults := options.TargetName == TargetNoop, len(options.Workload.FaultNames) > 0 && !setup.HasExternalFaults
 	switch {
 	case !isNoop && options.TargetName != TargetGrantd:
 		return nil, fmt.Errorf("target %q is unknown: expected %s or %s", options.TargetName, TargetGrantd, TargetNoop)
@@ -69,7 +85,14 @@ func RunBuiltIn(ctx context.Context, setup Setup, options Options) (result *Resu
 		return nil, err
 	}
 	if setup.Directory != "" {
+		options.loadCoreCount = runtime.NumCPU()
 		return runOnCluster(ctx, setup, options)
+	}
+	if setup.Part != (Part{}) {
+		return nil, fmt.Errorf("part %d of %d needs the directory of the cluster that all parts load", setup.Part.Number, setup.Part.Count)
+	}
+	if err := setup.getClusterOptions().Validate(); err != nil {
+		return nil, err
 	}
 
 	if setup.Directory, err = os.MkdirTemp("", "grantd-bench-"); err != nil {
@@ -82,7 +105,7 @@ func RunBuiltIn(ctx context.Context, setup Setup, options Options) (result *Resu
 			err = errors.Join(err, os.RemoveAll(setup.Directory))
 		}
 	}()
-	options.Cores = PlanCores(setup.FirstCore, len(devcluster.Voters)*setup.CoresPerReplica, setup.LoadCoreCount)
+	options.Cores = PlanCores(setup.FirstCore, len(setup.Topology.ListNodes())*setup.CoresPerReplica, setup.LoadCoreCount)
 	if options.Cores.Servers.Count == 0 {
 		setup.CoresPerReplica = 0
 		fmt.Fprintln(options.Progress, "the servers and the load share their cores, so the latencies include waiting for a core")
@@ -94,7 +117,7 @@ func RunBuiltIn(ctx context.Context, setup Setup, options Options) (result *Resu
 }
 
 func runOnNoop(ctx context.Context, setup Setup, options Options) (*Result, error) {
-	nodes := devcluster.Voters
+	nodes := setup.Topology.ListNodes()
 	if options.Workload.HasSaturationSearch() {
 		nodes = nodes[:1]
 	}
@@ -116,11 +139,7 @@ func runOnNewCluster(ctx context.Context, setup Setup, options Options) (result 
 	if err := options.Cores.Proxy.PinProcess(); err != nil {
 		return nil, err
 	}
-	cluster, err := devcluster.Up(ctx, devcluster.Options{
-		Directory: setup.Directory, RoundTrips: setup.RoundTrips, DisableLeases: setup.DisableLeases, MayFreeze: setup.MayFreeze,
-		OmitOutageDeclaration: setup.MayFreeze,
-		CoresPerReplica:       setup.CoresPerReplica, FirstCore: setup.FirstCore, Executable: setup.Executable,
-	})
+	cluster, err := devcluster.Up(ctx, setup.getClusterOptions())
 	if err != nil {
 		return nil, err
 	}
@@ -135,6 +154,11 @@ func runOnCluster(ctx context.Context, setup Setup, options Options) (*Result, e
 	description, err := config.LoadDescription(filepath.Join(setup.Directory, config.DescriptionFileName))
 	if err != nil {
 		return nil, err
+	}
+	if setup.Part != (Part{}) {
+		if options.Workload, err = options.Workload.getPart(setup.Part, setup.Site, listSites(description.Nodes)); err != nil {
+			return nil, err
+		}
 	}
 	clusterOptions := ClusterOptions{
 		Description:       *description,
@@ -153,11 +177,16 @@ func runOnCluster(ctx context.Context, setup Setup, options Options) (*Result, e
 			dev := deployment.Deployment(setup.Directory)
 			return dev.IssueCredentials(subject, maxDuration, filepath.Join(dev.GetClientsDirectory(), "bench-"+rand.Text()))
 		}
-		options.Faults = newClusterFaults(cluster, options.Workload.FaultNames, options.Workload.FaultSite)
+		if options.Workload.hasFreezeFault() && !devOptions.MayFreeze {
+			return nil, fmt.Errorf("faults %q need may-freeze replicas: continuous declares that no clock stops", options.Workload.FaultNames)
+		}
+		if options.deployment = &devOptions; !setup.HasExternalFaults {
+			options.Faults = newClusterFaults(cluster, &options.Workload)
+		}
 	case !errors.Is(err, fs.ErrNotExist):
 		return nil, err
-	case len(options.Workload.FaultNames) > 0:
-		return nil, fmt.Errorf("faults need a dev cluster, which %s is not", setup.Directory)
+	case len(options.Workload.FaultNames) > 0 && !setup.HasExternalFaults:
+		return nil, fmt.Errorf("faults need a dev cluster, which %s is not, or --external-faults", setup.Directory)
 	}
 	if options.Workload.HasSaturationSearch() {
 		first := max(0, slices.IndexFunc(description.Nodes, func(node config.NodeEndpoints) bool { return node.Site == setup.Site }))

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,6 +25,9 @@ const (
 	maxShardConnectionCount = 1250
 	minShardCoreCount       = 4
 	maxShardCount           = 64
+	// These limits apply with any number of cores. The checker holds all grants of a shard in memory, and a process has limited descriptors.
+	maxShardGrantCount  = 4_000_000
+	maxShardSocketCount = 10_000
 )
 
 // loadGenerator is a Driver, or a shardedDriver.
@@ -31,6 +35,8 @@ type loadGenerator interface {
 	LoadGrants(ctx context.Context, onProgress func(grantCount int)) error
 	Connect(ctx context.Context, transport Interface) error
 	runLoadAtRate(ctx context.Context, checkRate float64) *Measurement
+	loadMassEndings(ctx context.Context, warmUpStart history.Time) error
+	runWriteLoad(ctx context.Context, load WriteLoad) (WriteLoadResult, error)
 	ReadBack(ctx context.Context) error
 	finishHistory() error
 	Close() error
@@ -41,13 +47,15 @@ func (o *Options) getShardCount(target Target) (int, error) {
 	w := &o.Workload
 	_, isShardable := target.(shardableTarget)
 	isShardable = isShardable && w.Name != Overload && w.Name != Noisy && w.Name != Operations
-	switch limit := min(maxShardCount, w.GrantCount, w.ConnectionCount); {
+	switch limit := min(maxShardCount, w.GrantCount, cmp.Or(w.HostCount, w.ConnectionCount)); {
 	case o.ShardCount < 0 || o.ShardCount > limit:
 		return 0, fmt.Errorf("shard count %d is out of range: expected 0 to %d", o.ShardCount, limit)
 	case o.ShardCount > 1 && !isShardable:
 		return 0, fmt.Errorf("shard count %d is not supported: workload %s on %s runs in one process", o.ShardCount, w.Name, o.TargetName)
 	case o.ShardCount == 0 && isShardable:
-		return max(1, min(limit, w.ConnectionCount/maxShardConnectionCount, o.Cores.Load.Count/minShardCoreCount)), nil
+		preferredCount := min(w.ConnectionCount/maxShardConnectionCount, max(o.Cores.Load.Count, o.loadCoreCount)/minShardCoreCount)
+		neededCount := 1 + max((w.getCapacity()-1)/maxShardGrantCount, (w.ConnectionCount-1)/maxShardSocketCount)
+		return min(limit, max(preferredCount, neededCount)), nil
 	}
 	return max(1, o.ShardCount), nil
 }
@@ -168,6 +176,23 @@ func (d *shardedDriver) runLoadAtRate(ctx context.Context, checkRate float64) *M
 		}
 	}
 	return load.summarizeLoad()
+}
+
+func (d *shardedDriver) loadMassEndings(_ context.Context, warmUpStart history.Time) error {
+	return d.forEachShard(func(_ int, shard *rpc.Client) error { return shard.Call("Shard.LoadMassEndings", warmUpStart, nil) })
+}
+
+func (d *shardedDriver) runWriteLoad(_ context.Context, load WriteLoad) (total WriteLoadResult, err error) {
+	load.Rate /= float64(len(d.shards))
+	results := make([]WriteLoadResult, len(d.shards))
+	err = d.forEachShard(func(index int, shard *rpc.Client) error {
+		return shard.Call("Shard.RunWriteLoad", load, &results[index])
+	})
+	for _, result := range results {
+		total.WriteCount += result.WriteCount
+		total.CPUTime += result.CPUTime
+	}
+	return total, err
 }
 
 func (d *shardedDriver) ReadBack(context.Context) error {

@@ -140,6 +140,17 @@ func (s *Shard) RunLoad(request ShardLoad, result *ShardLoadResult) error {
 	return nil
 }
 
+// LoadMassEndings calls that of the Driver.
+func (s *Shard) LoadMassEndings(warmUpStart history.Time, _ *bool) error {
+	return s.driver.loadMassEndings(s.ctx, warmUpStart)
+}
+
+// RunWriteLoad calls that of the Driver.
+func (s *Shard) RunWriteLoad(load WriteLoad, result *WriteLoadResult) (err error) {
+	*result, err = s.driver.runWriteLoad(s.ctx, load)
+	return err
+}
+
 // ReadBack calls that of the Driver.
 func (s *Shard) ReadBack(bool, *bool) error { return s.driver.ReadBack(s.ctx) }
 

@@ -53,7 +53,7 @@ func (d *Driver) startStorm(ctx context.Context, pacers *sync.WaitGroup, site *s
 	start, end := site.meter.getTime(storm.start), site.meter.getTime(storm.start+storm.length)
 	pacers.Go(func() {
 		d.sendWrites(ctx, site, start, end, d.workload.StormRate*site.share, random, func(now history.Time) *plannedWrite {
-			write := d.planGrant(storm.lifetime, now, random)
+			write := d.planGrant(Lifetime{Duration: storm.lifetime}, now, random)
 			if write != nil && d.workload.Name == StormOutage {
 				issued.pushWrite(proto.CloneOf(write.request))
 			}

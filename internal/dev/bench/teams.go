@@ -109,7 +109,7 @@ func (p *population) hasWildcard(n grantNumber) bool {
 
 // getMembership returns nil or, for half of all grants, the first membership on the path from the checked subject.
 func (p *population) getMembership(n grantNumber) *membershipState {
-	if !p.hasTrait(n, traitGroup, familySize/2, familySize-1) {
+	if !p.hasTrait(n, traitGroup, familySize/2, familySize-1) || p.isJob(n) {
 		return nil
 	}
 	memberships := p.teams.getMemberships(p.getSubjectNumber(n))

@@ -34,6 +34,8 @@ func (r *Result) WriteText(output io.Writer) error {
 		writeRow("grants", site.Grants)
 		writeRow("revokes", site.Revokes)
 		writeRow("retries", site.Retries)
+		writeRow("starts of moved hosts", site.HostStarts)
+		writeRow("revoke of many descendants", site.CascadeRevokes)
 	}
 	fmt.Fprintln(w, "\nSITE\tWORST 1 S P99 MS\tLONGEST OUTAGE MS\tLEASE PATH\tCPU µS/CHECK\tPEAK RSS MIB")
 	for _, site := range r.Sites {
@@ -51,6 +53,7 @@ func (r *Result) WriteText(output io.Writer) error {
 	r.writeNoisy(w)
 	r.writeFaults(w)
 	r.writeOutage(w)
+	r.writePhases(w)
 	r.writeOperations(w)
 
 	fmt.Fprintln(w)
@@ -64,6 +67,7 @@ func (r *Result) WriteText(output io.Writer) error {
 	if r.Watch != nil {
 		fmt.Fprintf(w, "watch: %d watchers received %d events; %d failed\n", r.Watch.WatcherCount, r.Watch.EventCount, r.Watch.FailedCount)
 	}
+	r.writeCostPerWrite(w)
 	lateness := r.Generator.Lateness
 	fmt.Fprintf(w, "generator: lateness p50 %.3f ms, p99 %.3f ms, p99.9 %.3f ms; %.1f cores busy; %d garbage collections\n",
 		lateness.P50, lateness.P99, lateness.P999, r.Generator.CoreCount, r.Generator.GCCount)
@@ -82,6 +86,9 @@ func (r *Result) writeFaults(w io.Writer) {
 	for _, fault := range r.Faults {
 		fmt.Fprintf(w, "%s\t%s\t%.1f\t%.1f\t%d\t%.1f\t%.0f\n", fault.Name, strings.Join(fault.Nodes, ","),
 			fault.StartSecond, fault.RecoveredSecond-fault.RepairSecond, fault.FailedCheckCount, fault.WorstSecondP99, fault.RevokeMax)
+	}
+	if slices.ContainsFunc(r.Faults, func(fault FaultRecord) bool { return fault.NeededOperator }) {
+		fmt.Fprintln(w, "the cluster recovered only after the benchmark had confirmed its disks, as an operator would")
 	}
 	if len(r.SkippedFaults) > 0 {
 		fmt.Fprintf(w, "skipped because the run ended first: %s\n", strings.Join(r.SkippedFaults, ", "))

@@ -8,7 +8,6 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"polaris.example/grantd/internal/base/wait"
 	"polaris.example/grantd/internal/dev/history"
 )
 
@@ -45,7 +44,7 @@ func (d *Driver) sampleUsage(ctx context.Context, w window) usage {
 	previous := map[string]*ServerSample{}
 	for second := range w.getSecondCount() + 1 {
 		due := min(w.start+history.Time(second)*history.Time(time.Second), w.end)
-		if wait.Sleep(ctx, time.Duration(due-d.clock.getTime())) != nil {
+		if d.clock.sleepUntil(ctx, due) != nil {
 			break
 		}
 		generatorCPUTime := getOwnCPUTime()

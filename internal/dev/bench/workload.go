@@ -2,6 +2,7 @@ package bench
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -13,6 +14,8 @@ import (
 type Lifetime struct {
 	Share    float64
 	Duration time.Duration
+	// IsJob makes the grant a delegation to a subject that holds nothing else. It is checked straight after its acknowledgement.
+	IsJob bool
 }
 
 // Workload describes data and traffic. Start from NewWorkload.
@@ -20,13 +23,21 @@ type Workload struct {
 	Name string
 	// GrantCount is the number of live grants at the start.
 	GrantCount int
+	// GrantsPerSubject is GrantCount divided by the number of long-lived subjects.
+	GrantsPerSubject float64
 	// GroupCount, if positive, makes the grants use that many nested groups, action sets and wildcards.
 	GroupCount int
 	Lifetimes  []Lifetime
 	// Duration is the measured time, which follows WarmUp. In a workload with steps it is that of one step.
 	Duration, WarmUp time.Duration
+	// WriteCostDuration, if positive, is how long a load of writes alone follows the measurement of a cluster.
+	WriteCostDuration time.Duration
 	// CheckRate and WriteRate are per second, over all sites.
 	CheckRate, WriteRate float64
+	// PeakCheckFactor and PeakWriteFactor, if positive, multiply those rates during the peaks of a trafficSchedule.
+	PeakCheckFactor, PeakWriteFactor float64
+	// SiteShares holds each site's fraction of the rates. The default is its fraction of the replicas.
+	SiteShares map[string]float64
 	// ContendedShare is the fraction of checks aimed at a write in flight.
 	ContendedShare float64
 	// BusyKeyCount keys are granted and revoked in turn. If it is positive, the contended checks go to
@@ -36,6 +47,8 @@ type Workload struct {
 	FaultNames []string
 	// FaultSite, if set, replaces the leader's site in the faults of a whole site.
 	FaultSite string
+	// DescendantCount is the number of delegations that one revoke of the fault mass-endings ends.
+	DescendantCount int
 	// ScenarioNames selects from ListScenarioNames for the workload Noisy. The default is all.
 	ScenarioNames []string
 	// StormRate is the rate of extra grants that are issued in one window and expire in a later one.
@@ -46,6 +59,10 @@ type Workload struct {
 	Interface Interface
 	// ConnectionCount is the number of connections for checks, over all sites.
 	ConnectionCount int
+	// HostCount, if positive, replaces ConnectionCount. Each site has an equal part of the hosts, and each host is one client.
+	HostCount int
+	// BusyHostShare, if positive, is the fraction of the clients that send half of the checks.
+	BusyHostShare float64
 	// QuorumShare is the fraction of checks with CONSISTENCY_QUORUM.
 	QuorumShare float64
 	Seed        uint64
@@ -54,6 +71,8 @@ type Workload struct {
 // The names of the workloads.
 const (
 	Polaris     = "polaris"
+	PolarisVM   = "polaris-vm"
+	Global      = "global"
 	Hot         = "hot"
 	Teams       = "teams"
 	Storm       = "storm"
@@ -68,7 +87,9 @@ const (
 )
 
 // WorkloadNames lists the arguments of NewWorkload.
-var WorkloadNames = []string{Polaris, Hot, Teams, Storm, StormOutage, Failover, Polaris10x, Saturation, Curve, Overload, Noisy, Operations}
+var WorkloadNames = []string{
+	Polaris, PolarisVM, Global, Hot, Teams, Storm, StormOutage, Failover, Polaris10x, Saturation, Curve, Overload, Noisy, Operations,
+}
 
 const (
 	stormRate = 200_000.0 / 60
@@ -77,20 +98,29 @@ const (
 	maxGrantCount = 1 << 30
 	maxDuration   = 24 * time.Hour
 	maxRate       = 1e8
+	maxHostCount  = 1_000_000
+	maxScale      = 100
 )
 
 // NewWorkload returns a named workload at full size.
 func NewWorkload(name string) (Workload, error) {
 	w := Workload{
 		Name:       name,
-		GrantCount: 3_000_000,
-		Lifetimes:  []Lifetime{{0.7, 15 * time.Minute}, {0.2, time.Hour}, {0.094, 12 * time.Hour}, {0.006, 7 * 24 * time.Hour}},
-		Duration:   time.Minute, WarmUp: 2 * time.Second,
+		GrantCount: 3_000_000, GrantsPerSubject: 3_000_000.0 / 128_000,
+		Lifetimes: []Lifetime{
+			{Share: 0.7, Duration: 15 * time.Minute}, {Share: 0.2, Duration: time.Hour},
+			{Share: 0.094, Duration: 12 * time.Hour}, {Share: 0.006, Duration: 7 * 24 * time.Hour},
+		},
+		Duration: time.Minute, WarmUp: 2 * time.Second,
 		CheckRate: 40_000, WriteRate: 400, ContendedShare: 0.002,
 		Interface: InterfaceSDK, ConnectionCount: 5000, Seed: 1,
 	}
 	switch name {
 	case Polaris:
+	case PolarisVM:
+		w.Duration, w.WriteCostDuration = 4*time.Minute, 10*time.Second
+	case Global:
+		w.setGlobalParameters()
 	case Hot:
 		w.BusyKeyCount, w.ContendedShare = 300, 0.05
 	case Teams:
@@ -130,6 +160,8 @@ func (w *Workload) Validate() error {
 		return fmt.Errorf("group count %d is out of range: expected 0 to the grant count %d", w.GroupCount, w.GrantCount)
 	case w.Duration <= 0 || w.Duration > maxDuration:
 		return fmt.Errorf("duration %s is out of range: expected a positive value up to %s", w.Duration, maxDuration)
+	case w.WriteCostDuration < 0 || w.WriteCostDuration > maxDuration:
+		return fmt.Errorf("write cost duration %s is out of range: expected 0s to %s", w.WriteCostDuration, maxDuration)
 	case !(w.CheckRate > 0 && w.CheckRate <= maxRate):
 		return fmt.Errorf("check rate %v is out of range: expected a positive value up to %v", w.CheckRate, maxRate)
 	case !(w.WriteRate >= 0 && w.WriteRate <= maxRate) || w.getCapacity() > maxGrantCount:
@@ -140,13 +172,13 @@ func (w *Workload) Validate() error {
 		return fmt.Errorf("faults %q do not fit the workload %s: expected one", w.FaultNames, StormOutage)
 	case w.FaultSite != "" && !slices.Contains(devcluster.Sites, w.FaultSite):
 		return fmt.Errorf("fault site %q is unknown: expected one of %q", w.FaultSite, devcluster.Sites)
+	case w.HostCount < 0 || w.HostCount > maxHostCount:
+		return fmt.Errorf("host count %d is out of range: expected 0 to %d", w.HostCount, maxHostCount)
 	case w.ConnectionCount < 1:
 		return fmt.Errorf("connection count %d is out of range: expected 1 or more", w.ConnectionCount)
 	}
-	for _, name := range w.FaultNames {
-		if _, isKnown := faultKinds[name]; !isKnown {
-			return fmt.Errorf("fault %q is unknown: expected one of %q", name, ListFaultNames())
-		}
+	if err := w.validateFaultNames(); err != nil {
+		return err
 	}
 	for _, name := range w.ScenarioNames {
 		if w.Name != Noisy || !slices.Contains(ListScenarioNames(), name) {
@@ -173,14 +205,43 @@ func (w *Workload) listInterfaces() []Interface {
 	return []Interface{w.Interface}
 }
 
+// listTotals returns the parameters that are proportional to the size of the workload, and that generators divide between them.
+func (w *Workload) listTotals() (counts []*int, rates []*float64) {
+	return []*int{&w.GrantCount, &w.GroupCount, &w.ConnectionCount, &w.HostCount, &w.BusyKeyCount},
+		[]*float64{&w.CheckRate, &w.WriteRate, &w.StormRate, &w.CascadeRate, &w.BurstRate}
+}
+
+// ScaleSize multiplies the grants, the rates and the hosts by scale. A positive count stays positive.
+func (w *Workload) ScaleSize(scale float64) error {
+	if !(scale > 0 && scale <= maxScale) {
+		return fmt.Errorf("scale %v is out of range: expected a positive value up to %d", scale, maxScale)
+	}
+	counts, rates := w.listTotals()
+	for _, count := range append(counts, &w.DescendantCount) {
+		*count = scaleCount(*count, scale)
+	}
+	for _, rate := range rates {
+		*rate *= scale
+	}
+	return nil
+}
+
+func scaleCount(count int, scale float64) int {
+	return max(min(count, 1), int(math.Round(float64(count)*scale)))
+}
+
 // getShard returns one of count equal parts of the workload.
 func (w *Workload) getShard(index, count int) Workload {
 	shard := *w
-	for _, total := range []*int{&shard.GrantCount, &shard.GroupCount, &shard.ConnectionCount, &shard.BusyKeyCount} {
+	totals, rates := shard.listTotals()
+	for _, total := range totals {
 		*total = (*total + index) / count
 	}
-	for _, rate := range []*float64{&shard.CheckRate, &shard.WriteRate, &shard.StormRate} {
+	for _, rate := range rates {
 		*rate /= float64(count)
+	}
+	if index > 0 {
+		shard.DescendantCount = 0
 	}
 	shard.Seed = w.Seed*maxShardCount + uint64(index)
 	return shard
@@ -188,9 +249,13 @@ func (w *Workload) getShard(index, count int) Workload {
 
 // getCapacity bounds the number of grants that a run creates, with slack for Poisson noise.
 func (w *Workload) getCapacity() int {
-	seconds := (w.WarmUp + w.Duration).Seconds()
+	seconds := (w.WarmUp + w.Duration + w.WriteCostDuration).Seconds()
 	extraCount := w.StormRate * w.getStormSchedule().length.Seconds()
 	switch w.Name {
+	case Global:
+		// Jobs skip the numbers of parents.
+		seconds *= max(1, w.PeakWriteFactor)
+		extraCount = float64(w.GrantCount/familySize + w.getMassExpiryCount() + w.DescendantCount)
 	case Curve:
 		seconds *= curveStepCount
 	case Noisy:
@@ -204,19 +269,20 @@ func (w *Workload) getCapacity() int {
 	return w.GrantCount + int(1.1*(w.WriteRate*seconds+extraCount)) + 1000
 }
 
-func (w *Workload) drawLifetime(random *rand.Rand) time.Duration {
+func (w *Workload) drawLifetime(random *rand.Rand) Lifetime {
 	return w.drawWeightedLifetime(random, func(l Lifetime) float64 { return l.Share })
 }
 
 // drawRemainingLifetime samples the steady state: a class is live in proportion to
 // its share times its duration, and a live grant's age is uniform. Preloaded grants
 // therefore expire at the rate at which a long-running cluster would issue them.
-func (w *Workload) drawRemainingLifetime(random *rand.Rand) time.Duration {
+func (w *Workload) drawRemainingLifetime(random *rand.Rand) Lifetime {
 	lifetime := w.drawWeightedLifetime(random, func(l Lifetime) float64 { return l.Share * l.Duration.Seconds() })
-	return 1 + time.Duration(random.Int64N(int64(lifetime)))
+	lifetime.Duration = 1 + time.Duration(random.Int64N(int64(lifetime.Duration)))
+	return lifetime
 }
 
-func (w *Workload) drawWeightedLifetime(random *rand.Rand, getWeight func(Lifetime) float64) time.Duration {
+func (w *Workload) drawWeightedLifetime(random *rand.Rand, getWeight func(Lifetime) float64) Lifetime {
 	var total float64
 	for _, lifetime := range w.Lifetimes {
 		total += getWeight(lifetime)
@@ -224,8 +290,8 @@ func (w *Workload) drawWeightedLifetime(random *rand.Rand, getWeight func(Lifeti
 	remaining := random.Float64() * total
 	for _, lifetime := range w.Lifetimes {
 		if remaining -= getWeight(lifetime); remaining < 0 {
-			return lifetime.Duration
+			return lifetime
 		}
 	}
-	return w.Lifetimes[0].Duration
+	return w.Lifetimes[0]
 }

@@ -71,13 +71,18 @@ func (w *plannedWrite) hasExpired(now history.Time) bool {
 	return end != nil && end.AsTime().UnixNano() <= int64(now)
 }
 
-func (d *Driver) planGrant(lifetime time.Duration, now history.Time, random *rand.Rand) *plannedWrite {
+func (d *Driver) planGrant(lifetime Lifetime, now history.Time, random *rand.Rand) *plannedWrite {
 	p := d.population
-	n := p.allocateNumber()
+	var n grantNumber
+	if lifetime.IsJob {
+		n = p.allocateJobNumber()
+	} else {
+		n = p.allocateNumber()
+	}
 	if n == 0 {
 		return nil
 	}
-	return newPlannedWrite(p.newGrantWrite(n, lifetime, now, random), grantClass, n, &p.grants[n].writeCount)
+	return newPlannedWrite(p.newGrantWrite(n, lifetime.Duration, now, random), grantClass, n, &p.grants[n].writeCount)
 }
 
 func (p *population) planRevoke(n grantNumber) *plannedWrite {
@@ -104,7 +109,7 @@ func (d *Driver) planWrite(now history.Time, random *rand.Rand) *plannedWrite {
 		if n == 0 {
 			break
 		}
-		if kind < revokeLimit || n.isParent() {
+		if kind < revokeLimit || n.isParent() || p.isJob(n) {
 			return p.planRevoke(n)
 		}
 		request := &pb.RevokeSubjectRequest{OperationId: client.NewOperationID(), Subject: p.getSubject(n)}
@@ -117,6 +122,11 @@ func (d *Driver) planWrite(now history.Time, random *rand.Rand) *plannedWrite {
 		}
 	}
 	return d.planGrant(d.workload.drawLifetime(random), now, random)
+}
+
+// sendMixedWrites is sendWrites for the workload's usual mix.
+func (d *Driver) sendMixedWrites(ctx context.Context, site *siteLoad, start, end history.Time, rate float64, random *rand.Rand) {
+	d.sendWrites(ctx, site, start, end, rate, random, func(now history.Time) *plannedWrite { return d.planWrite(now, random) })
 }
 
 // sendWrites runs one pacer in [start, end), and returns when all of its writes have completed.
@@ -146,19 +156,28 @@ func (d *Driver) sendWrites(
 		if write.number != 0 {
 			d.population.recentlyWritten.addGrant(write.number)
 		}
-		var otherSite *siteLoad
-		if d.workload.BusyKeyCount > 0 && write.class == grantClass && len(site.others) > 0 {
-			otherSite = site.others[random.IntN(len(site.others))]
-		}
+		checkSite := d.drawFirstCheckSite(site, write, now, random)
 		inFlightCount.Add(1)
 		writers.Go(func() {
 			defer inFlightCount.Add(-1)
-			if query, isGranted := d.measureWrite(ctx, site, scheduled, write); isGranted && otherSite != nil {
-				d.checkAfterAcknowledgement(otherSite, query)
+			if query, isGranted := d.measureWrite(ctx, site, scheduled, write); isGranted && checkSite != nil {
+				d.checkAfterAcknowledgement(checkSite, query)
 			}
 		})
 	})
 	writers.Wait()
+}
+
+// drawFirstCheckSite returns the site that checks the grant of write straight after its acknowledgement, or nil if none does.
+func (d *Driver) drawFirstCheckSite(site *siteLoad, write *plannedWrite, now history.Time, random *rand.Rand) *siteLoad {
+	switch {
+	case write.class != grantClass || site.omitsFirstChecks:
+	case d.population.isJob(write.number):
+		return d.drawActiveSite(site, now, random)
+	case d.workload.BusyKeyCount > 0 && len(site.others) > 0:
+		return site.others[random.IntN(len(site.others))]
+	}
+	return nil
 }
 
 // measureWrite executes write. If that created a grant, it returns a query that the grant allows.

@@ -3,7 +3,6 @@ package devcluster
 import (
 	"errors"
 	"slices"
-	"strconv"
 	"time"
 
 	"polaris.example/grantd/internal/config"
@@ -34,11 +33,8 @@ func startNetwork(options Options) (*network, error) {
 		return nil, err
 	}
 	n := &network{endpointsByNode: map[string]Node{}, proxiesByLink: map[link]*delayproxy.Proxy{}, ports: ports}
-	for _, name := range Voters {
-		err = errors.Join(err, n.addNode(name, name[:1]))
-	}
-	for index := range options.CheckReplicas {
-		err = errors.Join(err, n.addNode("r"+strconv.Itoa(index+1), Sites[index%len(Sites)]))
+	for _, node := range options.ListNodes() {
+		err = errors.Join(err, n.addNode(node.Name, node.Site))
 	}
 	for _, target := range n.nodes {
 		if err == nil {

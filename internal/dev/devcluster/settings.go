@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"time"
 
 	"polaris.example/grantd/internal/config"
@@ -108,6 +109,17 @@ func (o Options) Validate() error {
 		return fmt.Errorf("cores per replica is %d and the first core is %d, expected neither to be negative", o.CoresPerReplica, o.FirstCore)
 	}
 	return nil
+}
+
+// ListNodes returns the names and sites of the voters, and then of the check replicas.
+func (o Options) ListNodes() (nodes []Node) {
+	for _, name := range Voters {
+		nodes = append(nodes, Node{Name: name, Site: name[:1]})
+	}
+	for index := range o.CheckReplicas {
+		nodes = append(nodes, Node{Name: "r" + strconv.Itoa(index+1), Site: Sites[index%len(Sites)]})
+	}
+	return nodes
 }
 
 func (o Options) getHostClock() string {
