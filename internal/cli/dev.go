@@ -115,6 +115,7 @@ func (f *devUpFlags) getOptions(command *cobra.Command) (devcluster.Options, err
 	}
 	// Up reports a file that exists and is invalid.
 	if saved, err := devcluster.LoadOptions(options.Directory); err == nil {
+		options.OmitOutageDeclaration = saved.OmitOutageDeclaration
 		keepUnlessGiven(command, "rtt", &options.RoundTrips, saved.RoundTrips)
 		keepUnlessGiven(command, "zone-rtt", &options.ZoneRoundTrip, saved.ZoneRoundTrip)
 		keepUnlessGiven(command, "host-clock", &options.MayFreeze, saved.MayFreeze)

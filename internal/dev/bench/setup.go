@@ -206,3 +206,10 @@ func runOnCluster(ctx context.Context, setup Setup, options Options) (*Result, e
 	}
 	return Run(ctx, measured, options)
 }
+
+// isRunningExecutable reports whether path is empty or names the executable of this process.
+func isRunningExecutable(path string) bool {
+	own, ownError := os.Stat("/proc/self/exe")
+	other, otherError := os.Stat(path)
+	return path == "" || ownError == nil && otherError == nil && os.SameFile(own, other)
+}

@@ -65,8 +65,7 @@ type Options struct {
 	// IndependentCallers is the nodes' independent_callers.
 	IndependentCallers bool `json:"independent_callers,omitempty"`
 	// OmitOutageDeclaration leaves max_unconfirmed_outage unset, as init does. Three simultaneous reboots then need an operator.
-	// It is not saved, because the supervisor of an earlier Executable refuses unknown fields.
-	OmitOutageDeclaration bool `json:"-"`
+	OmitOutageDeclaration bool `json:"omit_outage_declaration,omitempty"`
 	// VMClockFile is the nodes' vmclock_file, if it is set.
 	VMClockFile string `json:"vmclock_file,omitempty"`
 	// CheckReplicas is the number of non-voting nodes r1, r2, ..., which take the sites in turn.
