@@ -79,12 +79,14 @@ func TestReplicaThatCannotProveItsStateConfirmsNothing(t *testing.T) {
 		apierror.NoQuorum:             func(r *fakeReplica) { r.readFailure = apierror.New(apierror.NoQuorum, "the replica is cut off") },
 		apierror.ClockEvidenceMissing: func(r *fakeReplica) { r.interval.Latest = model.MaxTime },
 	} {
-		runWithFixture(t, func(f *fixture) {
-			s, _ := f.openSessions("alice", 1)
-			f.replica.editState(func() { injectFault(f.replica) })
-			s.sendRequest()
-			s.requireEnd(reason)
-			s.requireCounts(1, 1)
+		t.Run(reason, func(t *testing.T) {
+			runWithFixture(t, func(f *fixture) {
+				s, _ := f.openSessions("alice", 1)
+				f.replica.editState(func() { injectFault(f.replica) })
+				s.sendRequest()
+				s.requireEnd(reason)
+				s.requireCounts(1, 1)
+			})
 		})
 	}
 }
