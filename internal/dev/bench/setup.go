@@ -54,7 +54,9 @@ type Setup struct {
 func (s *Setup) getClusterOptions() devcluster.Options {
 	options := s.Topology
 	options.Directory, options.Executable, options.RoundTrips = s.Directory, s.Executable, s.RoundTrips
-	options.DisableLeases, options.MayFreeze, options.OmitOutageDeclaration = s.DisableLeases, s.MayFreeze, s.MayFreeze
+	options.DisableLeases, options.MayFreeze = s.DisableLeases, s.MayFreeze
+	// The supervisor of version 0.4.0 refuses this option, which affects only the recovery from reboots.
+	options.OmitOutageDeclaration = s.MayFreeze && isRunningExecutable(s.Executable)
 	options.CoresPerReplica, options.FirstCore = s.CoresPerReplica, s.FirstCore
 	return options
 }
