@@ -28,20 +28,14 @@ var (
 	// RemovedRequestersLoseAccess says that an update of an entitlement revokes the running access of those who are no longer
 	// requesters.
 	RemovedRequestersLoseAccess = newRule(Format4, "RemovedRequestersLoseAccess")
-	// KeptAccessEndsWithMembership says that access that an update kept through another stored group ends with that membership.
-	KeptAccessEndsWithMembership = newRule(Format4, "KeptAccessEndsWithMembership")
 	// LowerTimeoutNarrows says that an update that lowers approval_timeout ends the pending requests.
 	LowerTimeoutNarrows = newRule(Format4, "LowerTimeoutNarrows")
 	// ApprovalsDropLostActions says that an approval omits the actions that its request has lost through an action set.
 	ApprovalsDropLostActions = newRule(Format4, "ApprovalsDropLostActions")
-	// LostActionsAreNotExtended says that access that has lost an action through an action set cannot be extended.
-	LostActionsAreNotExtended = newRule(Format4, "LostActionsAreNotExtended")
 	// VoidApprovalsStayVoid says that an approval does not count again once its approver was suspended or left the approvers' group.
 	VoidApprovalsStayVoid = newRule(Format4, "VoidApprovalsStayVoid")
 	// ApproversAreComparedInAnyCase says that subjects that differ only in letter case count as one person in an approval.
 	ApproversAreComparedInAnyCase = newRule(Format4, "ApproversAreComparedInAnyCase")
-	// OffboardedRequestsAreNotApproved says that an approval is refused if the requester was offboarded in any letter case.
-	OffboardedRequestsAreNotApproved = newRule(Format4, "OffboardedRequestsAreNotApproved")
 	// ExtendedRequestsAreRetained says that an extended request and its undelivered notification are kept for as long as its grant.
 	ExtendedRequestsAreRetained = newRule(Format4, "ExtendedRequestsAreRetained")
 	// LastApproverMayRevoke says that the last approver of an extension may revoke the extended grant.

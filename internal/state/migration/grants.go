@@ -25,6 +25,8 @@ var (
 	IdleRenewalsAreCharged = newRule(Format4, "IdleRenewalsAreCharged")
 	// RevokedGrantsArePurged says that a revocation schedules the deletion of the grants that it ended.
 	RevokedGrantsArePurged = newRule(Format2, "RevokedGrantsArePurged")
+	// MissingGrantMayBePurged says that the audited error for a missing grant names a revocation as a possible cause.
+	MissingGrantMayBePurged = newRule(Format2, "MissingGrantMayBePurged")
 	// PurgeWaitsForClock says that the purge of a revocation in an entry without a clock is timed from the clock's return.
 	PurgeWaitsForClock = newRule(Format4, "PurgeWaitsForClock")
 	// DeletedGroupsArePurged says that the purge of a deleted group also deletes the memberships in it.

@@ -108,6 +108,9 @@ func (t GrantTable) FindPermittedGrant(
 	case exists:
 		failure = apierror.NewForField(apierror.PermissionDenied, field,
 			"grant %s belongs to %s, not to %s", id, entity.QuoteGrantee(result.Subject), model.Quote(caller.GetSubject()))
+	case !t.view.HasRule(migration.MissingGrantMayBePurged):
+		failure = apierror.NewForField(apierror.GrantNotFound, field,
+			"grant %s does not exist, or expired more than %s ago", id, model.RetryWindow)
 	default:
 		failure = apierror.NewForField(apierror.GrantNotFound, field,
 			"grant %s does not exist, or expired more than %s ago, or was revoked that long ago", id, model.RetryWindow)

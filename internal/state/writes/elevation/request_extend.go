@@ -35,7 +35,7 @@ func linkExtension(e *execution.Context, q, extended entity.Request, source enti
 		return apierror.NewForField(apierror.FailedPrecondition, "ttl",
 			"%s from now is not after the present end %s, so it would extend nothing", q.Ttl.AsDuration(), end)
 	}
-	if e.HasRule(migration.LostActionsAreNotExtended) {
+	if e.HasRule(migration.RemovedActionsStayRemoved) {
 		if lost := e.Graph.FindLostAction(extended.ParseGrantID(), q.Actions, e.Summary.GetHorizon()); lost >= 0 {
 			return newRefusal("request %s lost %s when it was removed from an action set", extended.RequestId, model.Quote(q.Actions[lost]))
 		}

@@ -150,7 +150,7 @@ func checkApprovable(e *execution.Context, q entity.Request) *apierror.Error {
 		return newRefusal("the approval_deadline %s of request %s may have passed", deadline, q.RequestId)
 	case e.Requests.GetMembershipEnd(q) <= e.Interval.Latest:
 		return newRefusal("the membership of %s in group %s may have ended", model.Quote(q.Requester), model.Quote(q.StoredGroup))
-	case e.HasRule(migration.OffboardedRequestsAreNotApproved) &&
+	case e.HasRule(migration.OffboardingIgnoresCase) &&
 		(e.Summary.Access.IsSuspendedInAnyCase(q.Requester) || !e.Requests.IsRequestedBy(q, q.Requester)):
 		// An offboarding does not find the request of a spelling beyond the limit of recorded spellings.
 		return newRefusal("the user %s that made request %s was offboarded", model.Quote(q.Requester), q.RequestId)

@@ -66,7 +66,7 @@ func RevokeGrant(e *execution.Context, target entity.Grant) {
 // RevokeDependents accompanies the removal of target, and ends the requested access that depends on it and has no other path.
 // It can use up the positions of the log entry, so the write must not take an ID after it.
 func RevokeDependents(e *execution.Context, target tables.DependencyTarget) {
-	if !e.HasRule(migration.KeptAccessEndsWithMembership) {
+	if !e.HasRule(migration.RemovedRequestersLoseAccess) {
 		return
 	}
 	shards := tables.DependencyShards{}
