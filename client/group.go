@@ -47,6 +47,11 @@ func (c *Client) RemoveActions(ctx context.Context, request *pb.ActionSetRequest
 	return c.runWrite(ctx, &pb.Write{Operation: &pb.Write_RemoveActions{RemoveActions: request}})
 }
 
+// MigrateDelegations is what the leader sends by itself after an upgrade, for the delegations from before cluster format 4.
+func (c *Client) MigrateDelegations(ctx context.Context, request *pb.MigrateDelegationsRequest) (*pb.WriteResult, error) {
+	return c.runWrite(ctx, &pb.Write{Operation: &pb.Write_MigrateDelegations{MigrateDelegations: request}})
+}
+
 // DeleteActionSet removes all actions from an action set. Its name cannot be used again.
 func (c *Client) DeleteActionSet(ctx context.Context, request *pb.DeleteActionSetRequest) (*pb.WriteResult, error) {
 	return c.runWrite(ctx, &pb.Write{Operation: &pb.Write_DeleteActionSet{DeleteActionSet: request}})

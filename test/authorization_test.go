@@ -266,6 +266,7 @@ func (f *authorizationFixture) listGroupCases() []authorizationCase {
 		{"ListActionSets", &pb.ListActionSetsRequest{}, authenticated},
 		{"RemoveActions", actionSet, admins},
 		{"DeleteActionSet", &pb.DeleteActionSetRequest{Name: name}, admins},
+		{"MigrateDelegations", &pb.MigrateDelegationsRequest{}, admins},
 	}
 }
 

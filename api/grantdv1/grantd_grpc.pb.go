@@ -737,6 +737,7 @@ const (
 	GroupService_PutActionSet_FullMethodName          = "/grantd.v1.GroupService/PutActionSet"
 	GroupService_RemoveActions_FullMethodName         = "/grantd.v1.GroupService/RemoveActions"
 	GroupService_DeleteActionSet_FullMethodName       = "/grantd.v1.GroupService/DeleteActionSet"
+	GroupService_MigrateDelegations_FullMethodName    = "/grantd.v1.GroupService/MigrateDelegations"
 	GroupService_ListActionSets_FullMethodName        = "/grantd.v1.GroupService/ListActionSets"
 	GroupService_PutDirectoryEntry_FullMethodName     = "/grantd.v1.GroupService/PutDirectoryEntry"
 	GroupService_DeleteDirectoryEntry_FullMethodName  = "/grantd.v1.GroupService/DeleteDirectoryEntry"
@@ -775,6 +776,8 @@ type GroupServiceClient interface {
 	RemoveActions(ctx context.Context, in *ActionSetRequest, opts ...grpc.CallOption) (*WriteResult, error)
 	// Removes all actions from a set. Its name cannot be used again. Requires the admin role.
 	DeleteActionSet(ctx context.Context, in *DeleteActionSetRequest, opts ...grpc.CallOption) (*WriteResult, error)
+	// MigrateDelegations is what the leader sends by itself after an upgrade, for the delegations from before cluster format 4.
+	MigrateDelegations(ctx context.Context, in *MigrateDelegationsRequest, opts ...grpc.CallOption) (*WriteResult, error)
 	// Returns one page of action sets by name, to any caller.
 	ListActionSets(ctx context.Context, in *ListActionSetsRequest, opts ...grpc.CallOption) (*ListActionSetsResponse, error)
 	// Stores what SCIM knows of a user or a group. The same write creates a new group's stored group, or suspends,
@@ -910,6 +913,16 @@ func (c *groupServiceClient) DeleteActionSet(ctx context.Context, in *DeleteActi
 	return out, nil
 }
 
+func (c *groupServiceClient) MigrateDelegations(ctx context.Context, in *MigrateDelegationsRequest, opts ...grpc.CallOption) (*WriteResult, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(WriteResult)
+	err := c.cc.Invoke(ctx, GroupService_MigrateDelegations_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *groupServiceClient) ListActionSets(ctx context.Context, in *ListActionSetsRequest, opts ...grpc.CallOption) (*ListActionSetsResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ListActionSetsResponse)
@@ -1009,6 +1022,8 @@ type GroupServiceServer interface {
 	RemoveActions(context.Context, *ActionSetRequest) (*WriteResult, error)
 	// Removes all actions from a set. Its name cannot be used again. Requires the admin role.
 	DeleteActionSet(context.Context, *DeleteActionSetRequest) (*WriteResult, error)
+	// MigrateDelegations is what the leader sends by itself after an upgrade, for the delegations from before cluster format 4.
+	MigrateDelegations(context.Context, *MigrateDelegationsRequest) (*WriteResult, error)
 	// Returns one page of action sets by name, to any caller.
 	ListActionSets(context.Context, *ListActionSetsRequest) (*ListActionSetsResponse, error)
 	// Stores what SCIM knows of a user or a group. The same write creates a new group's stored group, or suspends,
@@ -1066,6 +1081,9 @@ func (UnimplementedGroupServiceServer) RemoveActions(context.Context, *ActionSet
 }
 func (UnimplementedGroupServiceServer) DeleteActionSet(context.Context, *DeleteActionSetRequest) (*WriteResult, error) {
 	return nil, status.Error(codes.Unimplemented, "method DeleteActionSet not implemented")
+}
+func (UnimplementedGroupServiceServer) MigrateDelegations(context.Context, *MigrateDelegationsRequest) (*WriteResult, error) {
+	return nil, status.Error(codes.Unimplemented, "method MigrateDelegations not implemented")
 }
 func (UnimplementedGroupServiceServer) ListActionSets(context.Context, *ListActionSetsRequest) (*ListActionSetsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListActionSets not implemented")
@@ -1307,6 +1325,24 @@ func _GroupService_DeleteActionSet_Handler(srv interface{}, ctx context.Context,
 	return interceptor(ctx, in, info, handler)
 }
 
+func _GroupService_MigrateDelegations_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(MigrateDelegationsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(GroupServiceServer).MigrateDelegations(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: GroupService_MigrateDelegations_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(GroupServiceServer).MigrateDelegations(ctx, req.(*MigrateDelegationsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _GroupService_ListActionSets_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ListActionSetsRequest)
 	if err := dec(in); err != nil {
@@ -1483,6 +1519,10 @@ var GroupService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "DeleteActionSet",
 			Handler:    _GroupService_DeleteActionSet_Handler,
+		},
+		{
+			MethodName: "MigrateDelegations",
+			Handler:    _GroupService_MigrateDelegations_Handler,
 		},
 		{
 			MethodName: "ListActionSets",

@@ -845,6 +845,79 @@ func (x *DeleteActionSetRequest) GetReason() string {
 	return ""
 }
 
+// MigrateDelegationsRequest stores the action sets of delegations from before cluster format 4, which have only their
+// expanded actions. Each then loses the actions that its sets have lost. It can never add an action.
+type MigrateDelegationsRequest struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	OperationId string                 `protobuf:"bytes,1,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
+	// A grant that does not exist, is no such delegation or was already migrated is skipped.
+	Delegations []*MigrateDelegationsRequest_Delegation `protobuf:"bytes,2,rep,name=delegations,proto3" json:"delegations,omitempty"`
+	// Live delegations whose requests have left the audit log. The write only records them there, for an admin's review.
+	UnverifiedGrantIds []string `protobuf:"bytes,3,rep,name=unverified_grant_ids,json=unverifiedGrantIds,proto3" json:"unverified_grant_ids,omitempty"`
+	// Ends the leader's search of the audit log.
+	Last          bool `protobuf:"varint,4,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MigrateDelegationsRequest) Reset() {
+	*x = MigrateDelegationsRequest{}
+	mi := &file_grantd_v1_group_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MigrateDelegationsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MigrateDelegationsRequest) ProtoMessage() {}
+
+func (x *MigrateDelegationsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_grantd_v1_group_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MigrateDelegationsRequest.ProtoReflect.Descriptor instead.
+func (*MigrateDelegationsRequest) Descriptor() ([]byte, []int) {
+	return file_grantd_v1_group_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *MigrateDelegationsRequest) GetOperationId() string {
+	if x != nil {
+		return x.OperationId
+	}
+	return ""
+}
+
+func (x *MigrateDelegationsRequest) GetDelegations() []*MigrateDelegationsRequest_Delegation {
+	if x != nil {
+		return x.Delegations
+	}
+	return nil
+}
+
+func (x *MigrateDelegationsRequest) GetUnverifiedGrantIds() []string {
+	if x != nil {
+		return x.UnverifiedGrantIds
+	}
+	return nil
+}
+
+func (x *MigrateDelegationsRequest) GetLast() bool {
+	if x != nil {
+		return x.Last
+	}
+	return false
+}
+
 type ListGroupsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Optional filter.
@@ -861,7 +934,7 @@ type ListGroupsRequest struct {
 
 func (x *ListGroupsRequest) Reset() {
 	*x = ListGroupsRequest{}
-	mi := &file_grantd_v1_group_proto_msgTypes[10]
+	mi := &file_grantd_v1_group_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -873,7 +946,7 @@ func (x *ListGroupsRequest) String() string {
 func (*ListGroupsRequest) ProtoMessage() {}
 
 func (x *ListGroupsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_group_proto_msgTypes[10]
+	mi := &file_grantd_v1_group_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -886,7 +959,7 @@ func (x *ListGroupsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListGroupsRequest.ProtoReflect.Descriptor instead.
 func (*ListGroupsRequest) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_group_proto_rawDescGZIP(), []int{10}
+	return file_grantd_v1_group_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListGroupsRequest) GetGroup() string {
@@ -928,7 +1001,7 @@ type ListGroupsResponse struct {
 
 func (x *ListGroupsResponse) Reset() {
 	*x = ListGroupsResponse{}
-	mi := &file_grantd_v1_group_proto_msgTypes[11]
+	mi := &file_grantd_v1_group_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -940,7 +1013,7 @@ func (x *ListGroupsResponse) String() string {
 func (*ListGroupsResponse) ProtoMessage() {}
 
 func (x *ListGroupsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_group_proto_msgTypes[11]
+	mi := &file_grantd_v1_group_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -953,7 +1026,7 @@ func (x *ListGroupsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListGroupsResponse.ProtoReflect.Descriptor instead.
 func (*ListGroupsResponse) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_group_proto_rawDescGZIP(), []int{11}
+	return file_grantd_v1_group_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListGroupsResponse) GetGroups() []*Group {
@@ -994,7 +1067,7 @@ type ListMembershipsRequest struct {
 
 func (x *ListMembershipsRequest) Reset() {
 	*x = ListMembershipsRequest{}
-	mi := &file_grantd_v1_group_proto_msgTypes[12]
+	mi := &file_grantd_v1_group_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1006,7 +1079,7 @@ func (x *ListMembershipsRequest) String() string {
 func (*ListMembershipsRequest) ProtoMessage() {}
 
 func (x *ListMembershipsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_group_proto_msgTypes[12]
+	mi := &file_grantd_v1_group_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1019,7 +1092,7 @@ func (x *ListMembershipsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMembershipsRequest.ProtoReflect.Descriptor instead.
 func (*ListMembershipsRequest) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_group_proto_rawDescGZIP(), []int{12}
+	return file_grantd_v1_group_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListMembershipsRequest) GetGroup() string {
@@ -1096,7 +1169,7 @@ type ListMembershipsResponse struct {
 
 func (x *ListMembershipsResponse) Reset() {
 	*x = ListMembershipsResponse{}
-	mi := &file_grantd_v1_group_proto_msgTypes[13]
+	mi := &file_grantd_v1_group_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1108,7 +1181,7 @@ func (x *ListMembershipsResponse) String() string {
 func (*ListMembershipsResponse) ProtoMessage() {}
 
 func (x *ListMembershipsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_group_proto_msgTypes[13]
+	mi := &file_grantd_v1_group_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1121,7 +1194,7 @@ func (x *ListMembershipsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMembershipsResponse.ProtoReflect.Descriptor instead.
 func (*ListMembershipsResponse) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_group_proto_rawDescGZIP(), []int{13}
+	return file_grantd_v1_group_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListMembershipsResponse) GetMemberships() []*Membership {
@@ -1149,7 +1222,7 @@ type ListActionSetsRequest struct {
 
 func (x *ListActionSetsRequest) Reset() {
 	*x = ListActionSetsRequest{}
-	mi := &file_grantd_v1_group_proto_msgTypes[14]
+	mi := &file_grantd_v1_group_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1161,7 +1234,7 @@ func (x *ListActionSetsRequest) String() string {
 func (*ListActionSetsRequest) ProtoMessage() {}
 
 func (x *ListActionSetsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_group_proto_msgTypes[14]
+	mi := &file_grantd_v1_group_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1174,7 +1247,7 @@ func (x *ListActionSetsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListActionSetsRequest.ProtoReflect.Descriptor instead.
 func (*ListActionSetsRequest) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_group_proto_rawDescGZIP(), []int{14}
+	return file_grantd_v1_group_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListActionSetsRequest) GetPageSize() uint32 {
@@ -1202,7 +1275,7 @@ type ListActionSetsResponse struct {
 
 func (x *ListActionSetsResponse) Reset() {
 	*x = ListActionSetsResponse{}
-	mi := &file_grantd_v1_group_proto_msgTypes[15]
+	mi := &file_grantd_v1_group_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1214,7 +1287,7 @@ func (x *ListActionSetsResponse) String() string {
 func (*ListActionSetsResponse) ProtoMessage() {}
 
 func (x *ListActionSetsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_group_proto_msgTypes[15]
+	mi := &file_grantd_v1_group_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1227,7 +1300,7 @@ func (x *ListActionSetsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListActionSetsResponse.ProtoReflect.Descriptor instead.
 func (*ListActionSetsResponse) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_group_proto_rawDescGZIP(), []int{15}
+	return file_grantd_v1_group_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListActionSetsResponse) GetActionSets() []*ActionSet {
@@ -1242,6 +1315,67 @@ func (x *ListActionSetsResponse) GetNextPageToken() string {
 		return x.NextPageToken
 	}
 	return ""
+}
+
+// Delegation has these fields of the request that created a delegation.
+type MigrateDelegationsRequest_Delegation struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	GrantId       string                 `protobuf:"bytes,1,opt,name=grant_id,json=grantId,proto3" json:"grant_id,omitempty"`
+	Actions       []string               `protobuf:"bytes,2,rep,name=actions,proto3" json:"actions,omitempty"`
+	ActionSets    []string               `protobuf:"bytes,3,rep,name=action_sets,json=actionSets,proto3" json:"action_sets,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MigrateDelegationsRequest_Delegation) Reset() {
+	*x = MigrateDelegationsRequest_Delegation{}
+	mi := &file_grantd_v1_group_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MigrateDelegationsRequest_Delegation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MigrateDelegationsRequest_Delegation) ProtoMessage() {}
+
+func (x *MigrateDelegationsRequest_Delegation) ProtoReflect() protoreflect.Message {
+	mi := &file_grantd_v1_group_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MigrateDelegationsRequest_Delegation.ProtoReflect.Descriptor instead.
+func (*MigrateDelegationsRequest_Delegation) Descriptor() ([]byte, []int) {
+	return file_grantd_v1_group_proto_rawDescGZIP(), []int{10, 0}
+}
+
+func (x *MigrateDelegationsRequest_Delegation) GetGrantId() string {
+	if x != nil {
+		return x.GrantId
+	}
+	return ""
+}
+
+func (x *MigrateDelegationsRequest_Delegation) GetActions() []string {
+	if x != nil {
+		return x.Actions
+	}
+	return nil
+}
+
+func (x *MigrateDelegationsRequest_Delegation) GetActionSets() []string {
+	if x != nil {
+		return x.ActionSets
+	}
+	return nil
 }
 
 var File_grantd_v1_group_proto protoreflect.FileDescriptor
@@ -1320,7 +1454,18 @@ const file_grantd_v1_group_proto_rawDesc = "" +
 	"\x16DeleteActionSetRequest\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"\x8b\x01\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\"\xbb\x02\n" +
+	"\x19MigrateDelegationsRequest\x12!\n" +
+	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12Q\n" +
+	"\vdelegations\x18\x02 \x03(\v2/.grantd.v1.MigrateDelegationsRequest.DelegationR\vdelegations\x120\n" +
+	"\x14unverified_grant_ids\x18\x03 \x03(\tR\x12unverifiedGrantIds\x12\x12\n" +
+	"\x04last\x18\x04 \x01(\bR\x04last\x1ab\n" +
+	"\n" +
+	"Delegation\x12\x19\n" +
+	"\bgrant_id\x18\x01 \x01(\tR\agrantId\x12\x18\n" +
+	"\aactions\x18\x02 \x03(\tR\aactions\x12\x1f\n" +
+	"\vaction_sets\x18\x03 \x03(\tR\n" +
+	"actionSets\"\x8b\x01\n" +
 	"\x11ListGroupsRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x1b\n" +
 	"\tpage_size\x18\x02 \x01(\rR\bpageSize\x12\x1d\n" +
@@ -1365,46 +1510,49 @@ func file_grantd_v1_group_proto_rawDescGZIP() []byte {
 	return file_grantd_v1_group_proto_rawDescData
 }
 
-var file_grantd_v1_group_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_grantd_v1_group_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_grantd_v1_group_proto_goTypes = []any{
-	(*Group)(nil),                   // 0: grantd.v1.Group
-	(*Membership)(nil),              // 1: grantd.v1.Membership
-	(*ActionSet)(nil),               // 2: grantd.v1.ActionSet
-	(*CreateGroupRequest)(nil),      // 3: grantd.v1.CreateGroupRequest
-	(*DeleteGroupRequest)(nil),      // 4: grantd.v1.DeleteGroupRequest
-	(*GroupAdminRequest)(nil),       // 5: grantd.v1.GroupAdminRequest
-	(*AddMemberRequest)(nil),        // 6: grantd.v1.AddMemberRequest
-	(*RemoveMemberRequest)(nil),     // 7: grantd.v1.RemoveMemberRequest
-	(*ActionSetRequest)(nil),        // 8: grantd.v1.ActionSetRequest
-	(*DeleteActionSetRequest)(nil),  // 9: grantd.v1.DeleteActionSetRequest
-	(*ListGroupsRequest)(nil),       // 10: grantd.v1.ListGroupsRequest
-	(*ListGroupsResponse)(nil),      // 11: grantd.v1.ListGroupsResponse
-	(*ListMembershipsRequest)(nil),  // 12: grantd.v1.ListMembershipsRequest
-	(*ListMembershipsResponse)(nil), // 13: grantd.v1.ListMembershipsResponse
-	(*ListActionSetsRequest)(nil),   // 14: grantd.v1.ListActionSetsRequest
-	(*ListActionSetsResponse)(nil),  // 15: grantd.v1.ListActionSetsResponse
-	(*Principals)(nil),              // 16: grantd.v1.Principals
-	(*timestamppb.Timestamp)(nil),   // 17: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),     // 18: google.protobuf.Duration
-	(*ImportOptions)(nil),           // 19: grantd.v1.ImportOptions
+	(*Group)(nil),                                // 0: grantd.v1.Group
+	(*Membership)(nil),                           // 1: grantd.v1.Membership
+	(*ActionSet)(nil),                            // 2: grantd.v1.ActionSet
+	(*CreateGroupRequest)(nil),                   // 3: grantd.v1.CreateGroupRequest
+	(*DeleteGroupRequest)(nil),                   // 4: grantd.v1.DeleteGroupRequest
+	(*GroupAdminRequest)(nil),                    // 5: grantd.v1.GroupAdminRequest
+	(*AddMemberRequest)(nil),                     // 6: grantd.v1.AddMemberRequest
+	(*RemoveMemberRequest)(nil),                  // 7: grantd.v1.RemoveMemberRequest
+	(*ActionSetRequest)(nil),                     // 8: grantd.v1.ActionSetRequest
+	(*DeleteActionSetRequest)(nil),               // 9: grantd.v1.DeleteActionSetRequest
+	(*MigrateDelegationsRequest)(nil),            // 10: grantd.v1.MigrateDelegationsRequest
+	(*ListGroupsRequest)(nil),                    // 11: grantd.v1.ListGroupsRequest
+	(*ListGroupsResponse)(nil),                   // 12: grantd.v1.ListGroupsResponse
+	(*ListMembershipsRequest)(nil),               // 13: grantd.v1.ListMembershipsRequest
+	(*ListMembershipsResponse)(nil),              // 14: grantd.v1.ListMembershipsResponse
+	(*ListActionSetsRequest)(nil),                // 15: grantd.v1.ListActionSetsRequest
+	(*ListActionSetsResponse)(nil),               // 16: grantd.v1.ListActionSetsResponse
+	(*MigrateDelegationsRequest_Delegation)(nil), // 17: grantd.v1.MigrateDelegationsRequest.Delegation
+	(*Principals)(nil),                           // 18: grantd.v1.Principals
+	(*timestamppb.Timestamp)(nil),                // 19: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),                  // 20: google.protobuf.Duration
+	(*ImportOptions)(nil),                        // 21: grantd.v1.ImportOptions
 }
 var file_grantd_v1_group_proto_depIdxs = []int32{
-	16, // 0: grantd.v1.Group.admins:type_name -> grantd.v1.Principals
-	17, // 1: grantd.v1.Membership.not_before:type_name -> google.protobuf.Timestamp
-	17, // 2: grantd.v1.Membership.expires_at:type_name -> google.protobuf.Timestamp
-	16, // 3: grantd.v1.CreateGroupRequest.admins:type_name -> grantd.v1.Principals
-	18, // 4: grantd.v1.AddMemberRequest.ttl:type_name -> google.protobuf.Duration
-	17, // 5: grantd.v1.AddMemberRequest.expires_at:type_name -> google.protobuf.Timestamp
-	17, // 6: grantd.v1.AddMemberRequest.not_before:type_name -> google.protobuf.Timestamp
-	19, // 7: grantd.v1.AddMemberRequest.import_options:type_name -> grantd.v1.ImportOptions
-	0,  // 8: grantd.v1.ListGroupsResponse.groups:type_name -> grantd.v1.Group
-	1,  // 9: grantd.v1.ListMembershipsResponse.memberships:type_name -> grantd.v1.Membership
-	2,  // 10: grantd.v1.ListActionSetsResponse.action_sets:type_name -> grantd.v1.ActionSet
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	18, // 0: grantd.v1.Group.admins:type_name -> grantd.v1.Principals
+	19, // 1: grantd.v1.Membership.not_before:type_name -> google.protobuf.Timestamp
+	19, // 2: grantd.v1.Membership.expires_at:type_name -> google.protobuf.Timestamp
+	18, // 3: grantd.v1.CreateGroupRequest.admins:type_name -> grantd.v1.Principals
+	20, // 4: grantd.v1.AddMemberRequest.ttl:type_name -> google.protobuf.Duration
+	19, // 5: grantd.v1.AddMemberRequest.expires_at:type_name -> google.protobuf.Timestamp
+	19, // 6: grantd.v1.AddMemberRequest.not_before:type_name -> google.protobuf.Timestamp
+	21, // 7: grantd.v1.AddMemberRequest.import_options:type_name -> grantd.v1.ImportOptions
+	17, // 8: grantd.v1.MigrateDelegationsRequest.delegations:type_name -> grantd.v1.MigrateDelegationsRequest.Delegation
+	0,  // 9: grantd.v1.ListGroupsResponse.groups:type_name -> grantd.v1.Group
+	1,  // 10: grantd.v1.ListMembershipsResponse.memberships:type_name -> grantd.v1.Membership
+	2,  // 11: grantd.v1.ListActionSetsResponse.action_sets:type_name -> grantd.v1.ActionSet
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_grantd_v1_group_proto_init() }
@@ -1420,7 +1568,7 @@ func file_grantd_v1_group_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_grantd_v1_group_proto_rawDesc), len(file_grantd_v1_group_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1394,6 +1394,7 @@ type Write struct {
 	//	*Write_RevokeToken
 	//	*Write_RecordAuthorityScopes
 	//	*Write_RecordImport
+	//	*Write_MigrateDelegations
 	Operation     isWrite_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1850,6 +1851,15 @@ func (x *Write) GetRecordImport() *RecordImportRequest {
 	return nil
 }
 
+func (x *Write) GetMigrateDelegations() *MigrateDelegationsRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*Write_MigrateDelegations); ok {
+			return x.MigrateDelegations
+		}
+	}
+	return nil
+}
+
 type isWrite_Operation interface {
 	isWrite_Operation()
 }
@@ -2038,6 +2048,10 @@ type Write_RecordImport struct {
 	RecordImport *RecordImportRequest `protobuf:"bytes,70,opt,name=record_import,json=recordImport,proto3,oneof"`
 }
 
+type Write_MigrateDelegations struct {
+	MigrateDelegations *MigrateDelegationsRequest `protobuf:"bytes,36,opt,name=migrate_delegations,json=migrateDelegations,proto3,oneof"`
+}
+
 func (*Write_Grant) isWrite_Operation() {}
 
 func (*Write_Delegate) isWrite_Operation() {}
@@ -2129,6 +2143,8 @@ func (*Write_RevokeToken) isWrite_Operation() {}
 func (*Write_RecordAuthorityScopes) isWrite_Operation() {}
 
 func (*Write_RecordImport) isWrite_Operation() {}
+
+func (*Write_MigrateDelegations) isWrite_Operation() {}
 
 // WriteResult is the outcome of one write.
 type WriteResult struct {
@@ -2750,7 +2766,7 @@ const file_grantd_v1_write_proto_rawDesc = "" +
 	"\x05Audit\x12\x15\n" +
 	"\x11AUDIT_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aROUTINE\x10\x01\x12\f\n" +
-	"\bSECURITY\x10\x02\"\xc2\x1e\n" +
+	"\bSECURITY\x10\x02\"\xa7\x1f\n" +
 	"\x05Write\x12;\n" +
 	"\x05grant\x18\x01 \x01(\v2\x17.grantd.v1.GrantRequestB\n" +
 	"\xa2\x9f\x19\x06\b\x01\x10\x01\x18\x01H\x00R\x05grant\x12D\n" +
@@ -2848,7 +2864,9 @@ const file_grantd_v1_write_proto_rawDesc = "" +
 	"\x17record_authority_scopes\x18B \x01(\v2'.grantd.v1.RecordAuthorityScopesRequestB\n" +
 	"\xa2\x9f\x19\x06\b\x03\x10\x02\x18\x04H\x00R\x15recordAuthorityScopes\x12Q\n" +
 	"\rrecord_import\x18F \x01(\v2\x1e.grantd.v1.RecordImportRequestB\n" +
-	"\xa2\x9f\x19\x06\b\x03\x10\x01\x18\x04H\x00R\frecordImportB\v\n" +
+	"\xa2\x9f\x19\x06\b\x03\x10\x01\x18\x04H\x00R\frecordImport\x12c\n" +
+	"\x13migrate_delegations\x18$ \x01(\v2$.grantd.v1.MigrateDelegationsRequestB\n" +
+	"\xa2\x9f\x19\x06\b\x03\x10\x01\x18\x05H\x00R\x12migrateDelegationsB\v\n" +
 	"\toperation\"\x81\x03\n" +
 	"\vWriteResult\x12&\n" +
 	"\x05grant\x18\x01 \x01(\v2\x10.grantd.v1.GrantR\x05grant\x12\x14\n" +
@@ -2958,12 +2976,13 @@ var file_grantd_v1_write_proto_goTypes = []any{
 	(*LinkSubjectRequest)(nil),           // 51: grantd.v1.LinkSubjectRequest
 	(*UnlinkSubjectRequest)(nil),         // 52: grantd.v1.UnlinkSubjectRequest
 	(*ConfirmPersonRequest)(nil),         // 53: grantd.v1.ConfirmPersonRequest
-	(*Grant)(nil),                        // 54: grantd.v1.Grant
-	(*Error)(nil),                        // 55: grantd.v1.Error
-	(*Entitlement)(nil),                  // 56: grantd.v1.Entitlement
-	(*AccessRequest)(nil),                // 57: grantd.v1.AccessRequest
-	(*Membership)(nil),                   // 58: grantd.v1.Membership
-	(*descriptorpb.FieldOptions)(nil),    // 59: google.protobuf.FieldOptions
+	(*MigrateDelegationsRequest)(nil),    // 54: grantd.v1.MigrateDelegationsRequest
+	(*Grant)(nil),                        // 55: grantd.v1.Grant
+	(*Error)(nil),                        // 56: grantd.v1.Error
+	(*Entitlement)(nil),                  // 57: grantd.v1.Entitlement
+	(*AccessRequest)(nil),                // 58: grantd.v1.AccessRequest
+	(*Membership)(nil),                   // 59: grantd.v1.Membership
+	(*descriptorpb.FieldOptions)(nil),    // 60: google.protobuf.FieldOptions
 }
 var file_grantd_v1_write_proto_depIdxs = []int32{
 	25, // 0: grantd.v1.GrantRequest.ttl:type_name -> google.protobuf.Duration
@@ -3035,23 +3054,24 @@ var file_grantd_v1_write_proto_depIdxs = []int32{
 	22, // 66: grantd.v1.Write.revoke_token:type_name -> grantd.v1.RevokeTokenRequest
 	23, // 67: grantd.v1.Write.record_authority_scopes:type_name -> grantd.v1.RecordAuthorityScopesRequest
 	5,  // 68: grantd.v1.Write.record_import:type_name -> grantd.v1.RecordImportRequest
-	54, // 69: grantd.v1.WriteResult.grant:type_name -> grantd.v1.Grant
-	26, // 70: grantd.v1.WriteResult.time_floor:type_name -> google.protobuf.Timestamp
-	55, // 71: grantd.v1.WriteResult.error:type_name -> grantd.v1.Error
-	56, // 72: grantd.v1.WriteResult.entitlement:type_name -> grantd.v1.Entitlement
-	57, // 73: grantd.v1.WriteResult.request:type_name -> grantd.v1.AccessRequest
-	19, // 74: grantd.v1.WriteResult.removal:type_name -> grantd.v1.Removal
-	58, // 75: grantd.v1.WriteResult.membership:type_name -> grantd.v1.Membership
-	17, // 76: grantd.v1.BatchWriteRequest.writes:type_name -> grantd.v1.Write
-	18, // 77: grantd.v1.BatchWriteResponse.results:type_name -> grantd.v1.WriteResult
-	24, // 78: grantd.v1.RecordAuthorityScopesRequest.scopes:type_name -> grantd.v1.AuthorityScope
-	59, // 79: grantd.v1.declaration:extendee -> google.protobuf.FieldOptions
-	16, // 80: grantd.v1.declaration:type_name -> grantd.v1.WriteDeclaration
-	81, // [81:81] is the sub-list for method output_type
-	81, // [81:81] is the sub-list for method input_type
-	80, // [80:81] is the sub-list for extension type_name
-	79, // [79:80] is the sub-list for extension extendee
-	0,  // [0:79] is the sub-list for field type_name
+	54, // 69: grantd.v1.Write.migrate_delegations:type_name -> grantd.v1.MigrateDelegationsRequest
+	55, // 70: grantd.v1.WriteResult.grant:type_name -> grantd.v1.Grant
+	26, // 71: grantd.v1.WriteResult.time_floor:type_name -> google.protobuf.Timestamp
+	56, // 72: grantd.v1.WriteResult.error:type_name -> grantd.v1.Error
+	57, // 73: grantd.v1.WriteResult.entitlement:type_name -> grantd.v1.Entitlement
+	58, // 74: grantd.v1.WriteResult.request:type_name -> grantd.v1.AccessRequest
+	19, // 75: grantd.v1.WriteResult.removal:type_name -> grantd.v1.Removal
+	59, // 76: grantd.v1.WriteResult.membership:type_name -> grantd.v1.Membership
+	17, // 77: grantd.v1.BatchWriteRequest.writes:type_name -> grantd.v1.Write
+	18, // 78: grantd.v1.BatchWriteResponse.results:type_name -> grantd.v1.WriteResult
+	24, // 79: grantd.v1.RecordAuthorityScopesRequest.scopes:type_name -> grantd.v1.AuthorityScope
+	60, // 80: grantd.v1.declaration:extendee -> google.protobuf.FieldOptions
+	16, // 81: grantd.v1.declaration:type_name -> grantd.v1.WriteDeclaration
+	82, // [82:82] is the sub-list for method output_type
+	82, // [82:82] is the sub-list for method input_type
+	81, // [81:82] is the sub-list for extension type_name
+	80, // [80:81] is the sub-list for extension extendee
+	0,  // [0:80] is the sub-list for field type_name
 }
 
 func init() { file_grantd_v1_write_proto_init() }
@@ -3113,6 +3133,7 @@ func file_grantd_v1_write_proto_init() {
 		(*Write_RevokeToken)(nil),
 		(*Write_RecordAuthorityScopes)(nil),
 		(*Write_RecordImport)(nil),
+		(*Write_MigrateDelegations)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

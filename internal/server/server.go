@@ -134,6 +134,7 @@ func (s *Server) Serve(ctx context.Context, grpcSockets, httpSockets net.Listene
 	})
 	if replica, isReplica := s.API.Backend.(*service.Backend); isReplica {
 		transports.Go(func() { replica.RecordTLSFiles(ctx) })
+		transports.Go(func() { replica.MigrateOldDelegations(ctx) })
 	}
 	s.maintainCredentials(ctx, grpcListener, httpListener)
 	s.drainConnections(s.GRPC.Shutdown, s.HTTP.Shutdown)

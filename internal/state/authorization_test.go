@@ -96,6 +96,7 @@ var operationTests = []struct {
 	{"put action set", newGroupWriter(`put_action_set {name: "viewer" actions: "list"}`), []string{"admin"}, true, false},
 	{"remove actions", newGroupWriter(`remove_actions {name: "viewer" actions: "read"}`), []string{"admin"}, false, true},
 	{"delete action set", newGroupWriter(`delete_action_set {name: "viewer"}`), []string{"admin"}, false, true},
+	{"migrate delegations", newGroupWriter(`migrate_delegations {last: true}`), []string{"admin"}, false, false},
 	{"suspend", func(f *statetest.Fixture, _ *pb.Grant) *pb.Write { return f.NewSuspension("bob") }, []string{"admin"}, false, true},
 	{"reinstate", func(f *statetest.Fixture, _ *pb.Grant) *pb.Write {
 		f.ExpectWrite("admin", f.NewSuspension("x"), statetest.Succeeded)

@@ -114,6 +114,8 @@ func newOperation(write *pb.Write) execution.Operation {
 		return actionsets.NewPutActionSet(request.PutActionSet)
 	case *pb.Write_RemoveActions:
 		return actionsets.NewRemoveActions(request.RemoveActions)
+	case *pb.Write_MigrateDelegations:
+		return actionsets.NewMigrateDelegations(request.MigrateDelegations)
 	case *pb.Write_DeleteActionSet:
 		return actionsets.NewDeleteActionSet(request.DeleteActionSet)
 	default:

@@ -443,6 +443,7 @@ type IndexChange struct {
 	//	*IndexChange_Renew
 	//	*IndexChange_PutActionSet
 	//	*IndexChange_Remove
+	//	*IndexChange_LimitActions
 	Kind          isIndexChange_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -548,6 +549,15 @@ func (x *IndexChange) GetRemove() []byte {
 	return nil
 }
 
+func (x *IndexChange) GetLimitActions() *IndexActionLimit {
+	if x != nil {
+		if x, ok := x.Kind.(*IndexChange_LimitActions); ok {
+			return x.LimitActions
+		}
+	}
+	return nil
+}
+
 type isIndexChange_Kind interface {
 	isIndexChange_Kind()
 }
@@ -581,6 +591,10 @@ type IndexChange_Remove struct {
 	Remove []byte `protobuf:"bytes,7,opt,name=remove,proto3,oneof"`
 }
 
+type IndexChange_LimitActions struct {
+	LimitActions *IndexActionLimit `protobuf:"bytes,8,opt,name=limit_actions,json=limitActions,proto3,oneof"`
+}
+
 func (*IndexChange_Add) isIndexChange_Kind() {}
 
 func (*IndexChange_Revoke) isIndexChange_Kind() {}
@@ -594,6 +608,85 @@ func (*IndexChange_Renew) isIndexChange_Kind() {}
 func (*IndexChange_PutActionSet) isIndexChange_Kind() {}
 
 func (*IndexChange_Remove) isIndexChange_Kind() {}
+
+func (*IndexChange_LimitActions) isIndexChange_Kind() {}
+
+// IndexActionLimit is a model.ActionLimit.
+type IndexActionLimit struct {
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	Id                  []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Index               uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	RequestedActions    []string               `protobuf:"bytes,3,rep,name=requested_actions,json=requestedActions,proto3" json:"requested_actions,omitempty"`
+	RequestedActionSets []string               `protobuf:"bytes,4,rep,name=requested_action_sets,json=requestedActionSets,proto3" json:"requested_action_sets,omitempty"`
+	DescendantIds       [][]byte               `protobuf:"bytes,5,rep,name=descendant_ids,json=descendantIds,proto3" json:"descendant_ids,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *IndexActionLimit) Reset() {
+	*x = IndexActionLimit{}
+	mi := &file_grantd_wire_v1_feed_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IndexActionLimit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IndexActionLimit) ProtoMessage() {}
+
+func (x *IndexActionLimit) ProtoReflect() protoreflect.Message {
+	mi := &file_grantd_wire_v1_feed_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IndexActionLimit.ProtoReflect.Descriptor instead.
+func (*IndexActionLimit) Descriptor() ([]byte, []int) {
+	return file_grantd_wire_v1_feed_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *IndexActionLimit) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *IndexActionLimit) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *IndexActionLimit) GetRequestedActions() []string {
+	if x != nil {
+		return x.RequestedActions
+	}
+	return nil
+}
+
+func (x *IndexActionLimit) GetRequestedActionSets() []string {
+	if x != nil {
+		return x.RequestedActionSets
+	}
+	return nil
+}
+
+func (x *IndexActionLimit) GetDescendantIds() [][]byte {
+	if x != nil {
+		return x.DescendantIds
+	}
+	return nil
+}
 
 // IndexRecord is a model.Record.
 type IndexRecord struct {
@@ -619,7 +712,7 @@ type IndexRecord struct {
 
 func (x *IndexRecord) Reset() {
 	*x = IndexRecord{}
-	mi := &file_grantd_wire_v1_feed_proto_msgTypes[7]
+	mi := &file_grantd_wire_v1_feed_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -631,7 +724,7 @@ func (x *IndexRecord) String() string {
 func (*IndexRecord) ProtoMessage() {}
 
 func (x *IndexRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_feed_proto_msgTypes[7]
+	mi := &file_grantd_wire_v1_feed_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -644,7 +737,7 @@ func (x *IndexRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexRecord.ProtoReflect.Descriptor instead.
 func (*IndexRecord) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_feed_proto_rawDescGZIP(), []int{7}
+	return file_grantd_wire_v1_feed_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *IndexRecord) GetId() []byte {
@@ -762,7 +855,7 @@ type IndexRevocation struct {
 
 func (x *IndexRevocation) Reset() {
 	*x = IndexRevocation{}
-	mi := &file_grantd_wire_v1_feed_proto_msgTypes[8]
+	mi := &file_grantd_wire_v1_feed_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -774,7 +867,7 @@ func (x *IndexRevocation) String() string {
 func (*IndexRevocation) ProtoMessage() {}
 
 func (x *IndexRevocation) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_feed_proto_msgTypes[8]
+	mi := &file_grantd_wire_v1_feed_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -787,7 +880,7 @@ func (x *IndexRevocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexRevocation.ProtoReflect.Descriptor instead.
 func (*IndexRevocation) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_feed_proto_rawDescGZIP(), []int{8}
+	return file_grantd_wire_v1_feed_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *IndexRevocation) GetId() []byte {
@@ -815,7 +908,7 @@ type IndexSubjectRevocation struct {
 
 func (x *IndexSubjectRevocation) Reset() {
 	*x = IndexSubjectRevocation{}
-	mi := &file_grantd_wire_v1_feed_proto_msgTypes[9]
+	mi := &file_grantd_wire_v1_feed_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -827,7 +920,7 @@ func (x *IndexSubjectRevocation) String() string {
 func (*IndexSubjectRevocation) ProtoMessage() {}
 
 func (x *IndexSubjectRevocation) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_feed_proto_msgTypes[9]
+	mi := &file_grantd_wire_v1_feed_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -840,7 +933,7 @@ func (x *IndexSubjectRevocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexSubjectRevocation.ProtoReflect.Descriptor instead.
 func (*IndexSubjectRevocation) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_feed_proto_rawDescGZIP(), []int{9}
+	return file_grantd_wire_v1_feed_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *IndexSubjectRevocation) GetSubject() string {
@@ -874,7 +967,7 @@ type IndexSuspension struct {
 
 func (x *IndexSuspension) Reset() {
 	*x = IndexSuspension{}
-	mi := &file_grantd_wire_v1_feed_proto_msgTypes[10]
+	mi := &file_grantd_wire_v1_feed_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -886,7 +979,7 @@ func (x *IndexSuspension) String() string {
 func (*IndexSuspension) ProtoMessage() {}
 
 func (x *IndexSuspension) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_feed_proto_msgTypes[10]
+	mi := &file_grantd_wire_v1_feed_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -899,7 +992,7 @@ func (x *IndexSuspension) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexSuspension.ProtoReflect.Descriptor instead.
 func (*IndexSuspension) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_feed_proto_rawDescGZIP(), []int{10}
+	return file_grantd_wire_v1_feed_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *IndexSuspension) GetThroughId() []byte {
@@ -927,7 +1020,7 @@ type IndexRenewal struct {
 
 func (x *IndexRenewal) Reset() {
 	*x = IndexRenewal{}
-	mi := &file_grantd_wire_v1_feed_proto_msgTypes[11]
+	mi := &file_grantd_wire_v1_feed_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -939,7 +1032,7 @@ func (x *IndexRenewal) String() string {
 func (*IndexRenewal) ProtoMessage() {}
 
 func (x *IndexRenewal) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_feed_proto_msgTypes[11]
+	mi := &file_grantd_wire_v1_feed_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -952,7 +1045,7 @@ func (x *IndexRenewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexRenewal.ProtoReflect.Descriptor instead.
 func (*IndexRenewal) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_feed_proto_rawDescGZIP(), []int{11}
+	return file_grantd_wire_v1_feed_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *IndexRenewal) GetId() []byte {
@@ -988,7 +1081,7 @@ type IndexActionSet struct {
 
 func (x *IndexActionSet) Reset() {
 	*x = IndexActionSet{}
-	mi := &file_grantd_wire_v1_feed_proto_msgTypes[12]
+	mi := &file_grantd_wire_v1_feed_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1000,7 +1093,7 @@ func (x *IndexActionSet) String() string {
 func (*IndexActionSet) ProtoMessage() {}
 
 func (x *IndexActionSet) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_feed_proto_msgTypes[12]
+	mi := &file_grantd_wire_v1_feed_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1013,7 +1106,7 @@ func (x *IndexActionSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexActionSet.ProtoReflect.Descriptor instead.
 func (*IndexActionSet) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_feed_proto_rawDescGZIP(), []int{12}
+	return file_grantd_wire_v1_feed_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *IndexActionSet) GetName() string {
@@ -1081,7 +1174,7 @@ const file_grantd_wire_v1_feed_proto_rawDesc = "" +
 	"\x0ereleased_index\x18\x04 \x01(\x04R\rreleasedIndex\x12.\n" +
 	"\x13earliest_unix_nanos\x18\x05 \x01(\x10R\x11earliestUnixNanos\x12*\n" +
 	"\x11latest_unix_nanos\x18\x06 \x01(\x10R\x0flatestUnixNanos\x12<\n" +
-	"\x1bmax_final_expiry_unix_nanos\x18\a \x01(\x10R\x17maxFinalExpiryUnixNanos\"\xb4\x03\n" +
+	"\x1bmax_final_expiry_unix_nanos\x18\a \x01(\x10R\x17maxFinalExpiryUnixNanos\"\xfd\x03\n" +
 	"\vIndexChange\x12/\n" +
 	"\x03add\x18\x01 \x01(\v2\x1b.grantd.wire.v1.IndexRecordH\x00R\x03add\x129\n" +
 	"\x06revoke\x18\x02 \x01(\v2\x1f.grantd.wire.v1.IndexRevocationH\x00R\x06revoke\x12O\n" +
@@ -1089,8 +1182,15 @@ const file_grantd_wire_v1_feed_proto_rawDesc = "" +
 	"\x0eset_suspension\x18\x04 \x01(\v2\x1f.grantd.wire.v1.IndexSuspensionH\x00R\rsetSuspension\x124\n" +
 	"\x05renew\x18\x05 \x01(\v2\x1c.grantd.wire.v1.IndexRenewalH\x00R\x05renew\x12F\n" +
 	"\x0eput_action_set\x18\x06 \x01(\v2\x1e.grantd.wire.v1.IndexActionSetH\x00R\fputActionSet\x12\x18\n" +
-	"\x06remove\x18\a \x01(\fH\x00R\x06removeB\x06\n" +
-	"\x04kind\"\x92\x04\n" +
+	"\x06remove\x18\a \x01(\fH\x00R\x06remove\x12G\n" +
+	"\rlimit_actions\x18\b \x01(\v2 .grantd.wire.v1.IndexActionLimitH\x00R\flimitActionsB\x06\n" +
+	"\x04kind\"\xc0\x01\n" +
+	"\x10IndexActionLimit\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\fR\x02id\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12+\n" +
+	"\x11requested_actions\x18\x03 \x03(\tR\x10requestedActions\x122\n" +
+	"\x15requested_action_sets\x18\x04 \x03(\tR\x13requestedActionSets\x12%\n" +
+	"\x0edescendant_ids\x18\x05 \x03(\fR\rdescendantIds\"\x92\x04\n" +
 	"\vIndexRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1b\n" +
 	"\tparent_id\x18\x02 \x01(\fR\bparentId\x12\x18\n" +
@@ -1143,7 +1243,7 @@ func file_grantd_wire_v1_feed_proto_rawDescGZIP() []byte {
 	return file_grantd_wire_v1_feed_proto_rawDescData
 }
 
-var file_grantd_wire_v1_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_grantd_wire_v1_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_grantd_wire_v1_feed_proto_goTypes = []any{
 	(*FeedRequest)(nil),            // 0: grantd.wire.v1.FeedRequest
 	(*FeedCursor)(nil),             // 1: grantd.wire.v1.FeedCursor
@@ -1152,12 +1252,13 @@ var file_grantd_wire_v1_feed_proto_goTypes = []any{
 	(*FeedUpdate)(nil),             // 4: grantd.wire.v1.FeedUpdate
 	(*Sublease)(nil),               // 5: grantd.wire.v1.Sublease
 	(*IndexChange)(nil),            // 6: grantd.wire.v1.IndexChange
-	(*IndexRecord)(nil),            // 7: grantd.wire.v1.IndexRecord
-	(*IndexRevocation)(nil),        // 8: grantd.wire.v1.IndexRevocation
-	(*IndexSubjectRevocation)(nil), // 9: grantd.wire.v1.IndexSubjectRevocation
-	(*IndexSuspension)(nil),        // 10: grantd.wire.v1.IndexSuspension
-	(*IndexRenewal)(nil),           // 11: grantd.wire.v1.IndexRenewal
-	(*IndexActionSet)(nil),         // 12: grantd.wire.v1.IndexActionSet
+	(*IndexActionLimit)(nil),       // 7: grantd.wire.v1.IndexActionLimit
+	(*IndexRecord)(nil),            // 8: grantd.wire.v1.IndexRecord
+	(*IndexRevocation)(nil),        // 9: grantd.wire.v1.IndexRevocation
+	(*IndexSubjectRevocation)(nil), // 10: grantd.wire.v1.IndexSubjectRevocation
+	(*IndexSuspension)(nil),        // 11: grantd.wire.v1.IndexSuspension
+	(*IndexRenewal)(nil),           // 12: grantd.wire.v1.IndexRenewal
+	(*IndexActionSet)(nil),         // 13: grantd.wire.v1.IndexActionSet
 }
 var file_grantd_wire_v1_feed_proto_depIdxs = []int32{
 	1,  // 0: grantd.wire.v1.FeedRequest.cursor:type_name -> grantd.wire.v1.FeedCursor
@@ -1165,17 +1266,18 @@ var file_grantd_wire_v1_feed_proto_depIdxs = []int32{
 	1,  // 2: grantd.wire.v1.FeedUpdate.cursor:type_name -> grantd.wire.v1.FeedCursor
 	5,  // 3: grantd.wire.v1.FeedUpdate.sublease:type_name -> grantd.wire.v1.Sublease
 	3,  // 4: grantd.wire.v1.Sublease.anchor:type_name -> grantd.wire.v1.FeedAnchor
-	7,  // 5: grantd.wire.v1.IndexChange.add:type_name -> grantd.wire.v1.IndexRecord
-	8,  // 6: grantd.wire.v1.IndexChange.revoke:type_name -> grantd.wire.v1.IndexRevocation
-	9,  // 7: grantd.wire.v1.IndexChange.revoke_subject:type_name -> grantd.wire.v1.IndexSubjectRevocation
-	10, // 8: grantd.wire.v1.IndexChange.set_suspension:type_name -> grantd.wire.v1.IndexSuspension
-	11, // 9: grantd.wire.v1.IndexChange.renew:type_name -> grantd.wire.v1.IndexRenewal
-	12, // 10: grantd.wire.v1.IndexChange.put_action_set:type_name -> grantd.wire.v1.IndexActionSet
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	8,  // 5: grantd.wire.v1.IndexChange.add:type_name -> grantd.wire.v1.IndexRecord
+	9,  // 6: grantd.wire.v1.IndexChange.revoke:type_name -> grantd.wire.v1.IndexRevocation
+	10, // 7: grantd.wire.v1.IndexChange.revoke_subject:type_name -> grantd.wire.v1.IndexSubjectRevocation
+	11, // 8: grantd.wire.v1.IndexChange.set_suspension:type_name -> grantd.wire.v1.IndexSuspension
+	12, // 9: grantd.wire.v1.IndexChange.renew:type_name -> grantd.wire.v1.IndexRenewal
+	13, // 10: grantd.wire.v1.IndexChange.put_action_set:type_name -> grantd.wire.v1.IndexActionSet
+	7,  // 11: grantd.wire.v1.IndexChange.limit_actions:type_name -> grantd.wire.v1.IndexActionLimit
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_grantd_wire_v1_feed_proto_init() }
@@ -1191,6 +1293,7 @@ func file_grantd_wire_v1_feed_proto_init() {
 		(*IndexChange_Renew)(nil),
 		(*IndexChange_PutActionSet)(nil),
 		(*IndexChange_Remove)(nil),
+		(*IndexChange_LimitActions)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1198,7 +1301,7 @@ func file_grantd_wire_v1_feed_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_grantd_wire_v1_feed_proto_rawDesc), len(file_grantd_wire_v1_feed_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

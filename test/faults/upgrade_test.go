@@ -11,10 +11,15 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/client"
 	"polaris.example/grantd/internal/config"
 	"polaris.example/grantd/internal/dev/devcluster"
+	"polaris.example/grantd/internal/ops/deployment"
 	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/test/harness"
@@ -169,6 +174,43 @@ func TestReplicasUpgradeBesideTheirOldWitnesses(t *testing.T) {
 	})
 }
 
+// delegateActionSet delegates an action set and removes an action from it, which versions 0.2.0 and 0.3.0 go on allowing.
+// The result waits until every node has migrated that delegation.
+func (s *scenario) delegateActionSet() (requireMigrated func()) {
+	ctx, admin := s.t.Context(), s.sdksByNode[voters[0]]
+	if status, err := s.cluster.GetStatus(ctx, voters[0]); err == nil && status.GetClusterFormat() < uint32(migration.Format2) {
+		return func() {} // Version 0.1.0 has no action sets.
+	}
+	requireResult := func(result *pb.WriteResult, err error) *pb.WriteResult {
+		harness.RequireNoError(s.t, err)
+		return result
+	}
+	requireResult(admin.PutActionSet(ctx, &pb.ActionSetRequest{Name: "migrated", Actions: []string{"kept", "removed"}}))
+	root := requireResult(admin.Grant(ctx, &pb.GrantRequest{
+		Subject: deployment.DefaultAdmin, Resource: "migrated", Actions: []string{"*"}, Ttl: durationpb.New(time.Hour), DelegationDepth: 1,
+	})).Grant
+	requireResult(admin.Delegate(ctx, &pb.DelegateRequest{
+		ParentGrantId: root.GrantId, Subject: "delegate", Resource: "migrated", ActionSets: []string{"migrated"},
+	}))
+	requireResult(admin.RemoveActions(ctx, &pb.ActionSetRequest{Name: "migrated", Actions: []string{"removed"}}))
+	waitForDecision := func(action string, expected bool) {
+		for node, sdk := range s.sdksByNode {
+			harness.WaitUntil(s.t, func() error {
+				decision, err := sdk.Check(ctx, client.Query{Subject: "delegate", Action: action, Resource: "migrated"})
+				if err == nil && decision.Allowed != expected {
+					err = fmt.Errorf("the check of %q at %s returned %s, expected allowed = %t", action, node, decision.Reason, expected)
+				}
+				return err
+			})
+		}
+	}
+	waitForDecision("removed", true)
+	return func() {
+		waitForDecision("removed", false)
+		waitForDecision("kept", true)
+	}
+}
+
 // An operator first tries a rolling upgrade, which is refused, and then follows docs/upgrading.md.
 func TestOlderVersionsUpgradeByStopAndStart(t *testing.T) {
 	if *olderExecutables == "" {
@@ -179,6 +221,7 @@ func TestOlderVersionsUpgradeByStopAndStart(t *testing.T) {
 			runScenario(t, scenarioOptions{cluster: devcluster.Options{Executable: executable, CheckReplicas: 1}}, func(s *scenario) {
 				nodes, parent := s.cluster.ListNodeNames(), s.requireParent()
 				sample := s.requireGrants(20_000, func() *pb.Write { return newDelegation(parent) })
+				requireMigratedDelegation := s.delegateActionSet()
 				s.updateConfigs(func(c *config.Config) { c.MaxUnconfirmedOutage = nil })
 				s.selectExecutable(harness.GetExecutable(t))
 				s.inject("stop c1")
@@ -196,9 +239,11 @@ func TestOlderVersionsUpgradeByStopAndStart(t *testing.T) {
 				s.injectEach("stop", nodes...)
 				s.injectEach("kill-witness", nodes...)
 				s.injectEach("start", nodes...)
+				s.waitForCommand("recover", "confirm-disks")
 				s.requireService(nodes...)
 				s.requireClusterFormat(migration.LatestFormat, nodes...)
 				s.requireReason(sample[0], pb.Reason_ALLOWED, nodes...)
+				requireMigratedDelegation()
 				s.requireSameAuditChain()
 			})
 		})

@@ -33,6 +33,7 @@ var reasonsByUnreplayedKind = map[string]string{
 	"accept_time":             "a replica refuses the step again",
 	"record_authority_scopes": "each voter records its present file again",
 	"report_node_keys":        "each node reports its present files again",
+	"migrate_delegations":     "the leader runs the migration again",
 	"record_notification":     "the webhook is sent again",
 	"set_quota":               "a lower quota ends no access",
 }

@@ -101,10 +101,13 @@ func (s *service) sendNodeWrite(ctx context.Context, node string, write *pb.Writ
 	if failure := state.ValidateWrite(write); failure != nil {
 		return failure
 	}
-	caller := &wire.Caller{Subject: "node:" + node, IsNode: true, NotAfterUnixNanos: math.MaxInt64}
-	results, err := s.Replica.Write(ctx, caller, []*pb.Write{write})
+	results, err := s.Replica.Write(ctx, newNodeCaller(node), []*pb.Write{write})
 	if err != nil {
 		return apierror.From(err)
 	}
 	return apierror.FromProto(results[0].GetError())
+}
+
+func newNodeCaller(node string) *wire.Caller {
+	return &wire.Caller{Subject: "node:" + node, IsNode: true, NotAfterUnixNanos: math.MaxInt64}
 }

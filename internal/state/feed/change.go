@@ -57,6 +57,16 @@ func applyDecoded(target *index.Index, change *wire.IndexChange) {
 	case *wire.IndexChange_PutActionSet:
 		set := kind.PutActionSet
 		target.PutActionSet(model.ActionSet{Name: set.Name, Actions: set.Actions, AddedSequences: set.AddedSequences, ChangedIndex: set.Index})
+	case *wire.IndexChange_LimitActions:
+		encoded := kind.LimitActions
+		limit := model.ActionLimit{
+			ID: decodeID(encoded.Id), Index: encoded.Index,
+			RequestedActions: encoded.RequestedActions, RequestedActionSets: encoded.RequestedActionSets,
+		}
+		for _, key := range encoded.DescendantIds {
+			limit.DescendantIDs = append(limit.DescendantIDs, decodeID(key))
+		}
+		target.LimitActions(limit)
 	default:
 		panic(fmt.Sprintf("feed: applyDecoded has no case for %T", kind))
 	}

@@ -64,6 +64,17 @@ func (r *Recorder) PutActionSet(set model.ActionSet) {
 	r.recordGlobalChange(&wire.IndexChange{Kind: &wire.IndexChange_PutActionSet{PutActionSet: encoded}})
 }
 
+// LimitActions records index.Index.LimitActions.
+func (r *Recorder) LimitActions(limit model.ActionLimit) {
+	encoded := &wire.IndexActionLimit{
+		Id: encodeID(limit.ID), Index: limit.Index, RequestedActions: limit.RequestedActions, RequestedActionSets: limit.RequestedActionSets,
+	}
+	for _, id := range limit.DescendantIDs {
+		encoded.DescendantIds = append(encoded.DescendantIds, encodeID(id))
+	}
+	r.recordGlobalChange(&wire.IndexChange{Kind: &wire.IndexChange_LimitActions{LimitActions: encoded}})
+}
+
 func (r *Recorder) recordGlobalChange(change *wire.IndexChange) {
 	r.recordChange(model.Pattern{}, change)
 }

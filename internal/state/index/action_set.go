@@ -157,7 +157,7 @@ func (r *reader) findInGrantChain(grant *storedGrant, action reference) (isInclu
 		switch {
 		case grant.parent != 0:
 			r.meter.countSteps(1 + int(grant.requestedCount)/linksPerStep)
-			if maxSequence = grant.sequence; grant.requestedCount == 0 {
+			if maxSequence = grant.sequence; grant.requestedCount == 0 && !search.visitActionLimits(r, maxSequence) {
 				continue
 			}
 			for _, name := range grant.getRequestedNames() {

@@ -185,6 +185,7 @@ func (x *Index) releaseGrant(ref reference) {
 	for _, requested := range grant.getRequestedNames() {
 		x.releaseName(requested)
 	}
+	releaseActionLimits(x, grant.sequence)
 	x.releaseName(grant.subject)
 	for _, membership := range grant.getPath() {
 		x.releaseGrant(membership)

@@ -57,6 +57,8 @@ type contentHeader struct {
 	hasher hasher
 	// actionSetIndex is the last log index that changed an action set.
 	actionSetIndex atomic.Uint64
+	// actionLimits is sorted by sequence and name. Each holds one use of its name.
+	actionLimits sortedList[actionLimit]
 	// emptyCacheVersion is the highest version of a scanCache that holds no result.
 	emptyCacheVersion uint64
 	suspensions       sortedList[suspension]

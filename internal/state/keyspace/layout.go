@@ -33,6 +33,7 @@ import (
 //	i, j, m i, m I                     see tables/grant_import.go
 //	k sequence floor offset            wire.StoredAuditRecord: the security window
 //	l sequence floor offset            wire.StoredAuditRecord: the complete window
+//	m A                                pb.MigrateDelegationsRequest: the end of that migration
 //	m d                                the digest of package digestkv
 //	m m                                wire.Membership
 //	m n                                pb.TrustRecord
