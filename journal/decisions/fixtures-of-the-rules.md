@@ -23,8 +23,11 @@ The archives keep the smallest history for each rule on each side of its format,
 - Three gates could not change an outcome in the older format unless a related gate changed too. They now share that gate's rule.
 - Four gates were outside apply, or had no effect, and were deleted.
 - Some rules had no history on one side. `rules_test.go` has an example for each.
+- `MaxAccessIsEnforced` has only such an example. Its old branch needs a field that version 0.4.0 does not know, and that version refuses to export such a record.
 
 ## What failed
 
 The recorder first identified a state by its index, floor and audit hash. Writes that are refused without an audit record then collapsed into one history.
 It now hashes the entries.
+
+A stored error encodes its metadata in map order, so equal outcomes can differ in their bytes. The comparison decodes them.

@@ -16,13 +16,16 @@ import (
 	"testing/fstest"
 
 	"github.com/klauspost/compress/zstd"
+	"google.golang.org/protobuf/proto"
 
 	"polaris.example/grantd/internal/base/testutil"
+	"polaris.example/grantd/internal/state/keyspace"
 	"polaris.example/grantd/internal/state/kv"
 	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/storage"
 	"polaris.example/grantd/internal/storage/memorykv"
 	"polaris.example/grantd/internal/storage/pebblekv"
+	"polaris.example/grantd/internal/wire"
 )
 
 // A fixture is a directory in testdata/format-N.tar.zst, all of whose files the released version of format N has written:
@@ -209,7 +212,7 @@ func (f *fixture) compareReplay(actual replay) error {
 
 func compareLines(path string, actual, expected []string) error {
 	for index := range min(len(actual), len(expected)) {
-		if actual[index] != expected[index] {
+		if actual[index] != expected[index] && !areEqualOutcomes(actual[index], expected[index]) {
 			return fmt.Errorf("%s:%d: the replay has\n%.900sand the released version\n%.900s", path, index+1, actual[index], expected[index])
 		}
 	}
@@ -217,6 +220,19 @@ func compareLines(path string, actual, expected []string) error {
 		return fmt.Errorf("%s: the replay has %d lines, and the released version %d", path, len(actual), len(expected))
 	}
 	return nil
+}
+
+// areEqualOutcomes reports whether two lines of a state have the same stored outcome. Its error's metadata is encoded in any order.
+func areEqualOutcomes(lines ...string) bool {
+	var keys [2]string
+	var outcomes [2]wire.StoredOutcome
+	for index, line := range lines {
+		var value []byte
+		if _, err := fmt.Sscanf(line, "%q %q", &keys[index], &value); err != nil || outcomes[index].UnmarshalVT(value) != nil {
+			return false
+		}
+	}
+	return keys[0] == keys[1] && keys[0][0] == keyspace.PrefixOutcome && proto.Equal(&outcomes[0], &outcomes[1])
 }
 
 // findDependentFixture returns the first of fixtures whose replay differs if rule is inverted in format, or nil.

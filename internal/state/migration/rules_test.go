@@ -31,6 +31,13 @@ func getReasonAtPosition(f *statetest.Fixture, position int, write *pb.Write) st
 	return getReason(f, statetest.NewCaller("admin"), append(slices.Repeat([]*pb.Write{{}}, position), write)...)
 }
 
+// getReasonOfOldProposal applies write as a replica of proposalFormat forwards it, with the fields that it does not know.
+func getReasonOfOldProposal(f *statetest.Fixture, proposalFormat migration.Format, subject string, write *pb.Write) string {
+	entry := f.NewEntry(statetest.NewCaller(subject), write)
+	entry.Proposals[0].Format = uint32(proposalFormat)
+	return f.ApplyEntry(entry).Results[0].Writes[0].GetError().GetReason()
+}
+
 // lowerFloor restores the state after the clocks have run 30 days ahead, and corrects them.
 func lowerFloor(f *statetest.Fixture) {
 	correctTime := f.Now
@@ -97,10 +104,13 @@ var ruleExamples = []struct {
 	}, statetest.Succeeded, apierror.Overloaded},
 	{migration.ActionSetsHavePreconditions, func(f *statetest.Fixture) string {
 		f.RunWrite("admin", `put_action_set {name: "viewer" actions: "read"}`)
-		// Version 0.2.0 proposed the field without knowing it.
-		entry := f.NewEntry(statetest.NewCaller("admin"), f.ParseWrite(`put_action_set {name: "viewer" actions: "list" create_only: true}`))
-		entry.Proposals[0].Format = uint32(migration.Format2)
-		return f.ApplyEntry(entry).Results[0].Writes[0].GetError().GetReason()
+		write := f.ParseWrite(`put_action_set {name: "viewer" actions: "list" create_only: true}`)
+		return getReasonOfOldProposal(f, migration.Format2, "admin", write)
+	}, statetest.Succeeded, apierror.FailedPrecondition},
+	{migration.MaxAccessIsEnforced, func(f *statetest.Fixture) string {
+		f.RunWrite("admin", `create_entitlement {entitlement {%s actions: "read"}}`, reviewedEntitlement)
+		write := f.ParseWrite(`request_access {%s max_access {resource: "db" actions: "list"}}`, readRequest)
+		return getReasonOfOldProposal(f, migration.Format4, "alice", write)
 	}, statetest.Succeeded, apierror.FailedPrecondition},
 	{migration.RequestsAreSuperseded, func(f *statetest.Fixture) string {
 		f.RunWrite("admin", `create_entitlement {entitlement {%s actions: "read"}}`, reviewedEntitlement)
