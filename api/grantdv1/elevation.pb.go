@@ -664,8 +664,11 @@ type AccessRequest struct {
 	NotifiedAt *timestamppb.Timestamp `protobuf:"bytes,27,opt,name=notified_at,json=notifiedAt,proto3" json:"notified_at,omitempty"`
 	// In a read of a pending request: the end of the requester's membership, if an approval now would give less than ttl.
 	MembershipExpiresAt *timestamppb.Timestamp `protobuf:"bytes,28,opt,name=membership_expires_at,json=membershipExpiresAt,proto3" json:"membership_expires_at,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The memberships that lead from the requester to stored_group, lowest first. If one is removed, another path replaces them,
+	// or the request ends. It is empty if the path cannot be replaced; Grant.membership_ids then has it.
+	MembershipIds []string `protobuf:"bytes,29,rep,name=membership_ids,json=membershipIds,proto3" json:"membership_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AccessRequest) Reset() {
@@ -869,6 +872,13 @@ func (x *AccessRequest) GetNotifiedAt() *timestamppb.Timestamp {
 func (x *AccessRequest) GetMembershipExpiresAt() *timestamppb.Timestamp {
 	if x != nil {
 		return x.MembershipExpiresAt
+	}
+	return nil
+}
+
+func (x *AccessRequest) GetMembershipIds() []string {
+	if x != nil {
+		return x.MembershipIds
 	}
 	return nil
 }
@@ -1886,7 +1896,7 @@ const file_grantd_v1_elevation_proto_rawDesc = "" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12N\n" +
 	"\x15credential_expires_at\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x13credentialExpiresAt\x12-\n" +
 	"\x12certificate_serial\x18\x03 \x01(\tR\x11certificateSerial\x12<\n" +
-	"\x1aauthority_key_fingerprints\x18\x04 \x03(\fR\x18authorityKeyFingerprints\"\xc6\n" +
+	"\x1aauthority_key_fingerprints\x18\x04 \x03(\fR\x18authorityKeyFingerprints\"\xed\n" +
 	"\n" +
 	"\rAccessRequest\x12\x1d\n" +
 	"\n" +
@@ -1919,7 +1929,8 @@ const file_grantd_v1_elevation_proto_rawDesc = "" +
 	"\x14extension_request_id\x18\x1a \x01(\tR\x12extensionRequestId\x12;\n" +
 	"\vnotified_at\x18\x1b \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"notifiedAt\x12N\n" +
-	"\x15membership_expires_at\x18\x1c \x01(\v2\x1a.google.protobuf.TimestampR\x13membershipExpiresAt\"\xa6\x01\n" +
+	"\x15membership_expires_at\x18\x1c \x01(\v2\x1a.google.protobuf.TimestampR\x13membershipExpiresAt\x12%\n" +
+	"\x0emembership_ids\x18\x1d \x03(\tR\rmembershipIds\"\xa6\x01\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aPENDING\x10\x01\x12\n" +

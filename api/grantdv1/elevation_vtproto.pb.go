@@ -460,6 +460,17 @@ func (m *AccessRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.MembershipIds) > 0 {
+		for iNdEx := len(m.MembershipIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.MembershipIds[iNdEx])
+			copy(dAtA[i:], m.MembershipIds[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.MembershipIds[iNdEx])))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xea
+		}
+	}
 	if m.MembershipExpiresAt != nil {
 		size, err := (*timestamppb.Timestamp)(m.MembershipExpiresAt).MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1868,6 +1879,12 @@ func (m *AccessRequest) SizeVT() (n int) {
 	if m.MembershipExpiresAt != nil {
 		l = (*timestamppb.Timestamp)(m.MembershipExpiresAt).SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.MembershipIds) > 0 {
+		for _, s := range m.MembershipIds {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4181,6 +4198,38 @@ func (m *AccessRequest) UnmarshalVT(dAtA []byte) error {
 			if err := (*timestamppb.Timestamp)(m.MembershipExpiresAt).UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 29:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MembershipIds", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MembershipIds = append(m.MembershipIds, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

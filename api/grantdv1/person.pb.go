@@ -82,7 +82,7 @@ type Person struct {
 	DirectorySubjects []string `protobuf:"bytes,2,rep,name=directory_subjects,json=directorySubjects,proto3" json:"directory_subjects,omitempty"`
 	// The other subjects, which LinkSubject has added.
 	LinkedSubjects []string `protobuf:"bytes,3,rep,name=linked_subjects,json=linkedSubjects,proto3" json:"linked_subjects,omitempty"`
-	// What waits for ConfirmPerson.
+	// What waits for ConfirmPerson: one element for each activation and subject, oldest first.
 	DormantRights []*DormantRights `protobuf:"bytes,4,rep,name=dormant_rights,json=dormantRights,proto3" json:"dormant_rights,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -377,13 +377,15 @@ func (x *UnlinkSubjectRequest) GetReason() string {
 type ConfirmPersonRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	OperationId string                 `protobuf:"bytes,1,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
-	// Any subject of the person.
+	// The user's subject, or any other of a person with only one unconfirmed user.
 	Subject string `protobuf:"bytes,2,opt,name=subject,proto3" json:"subject,omitempty"`
 	// Required.
-	Identity      ConfirmPersonRequest_Identity `protobuf:"varint,3,opt,name=identity,proto3,enum=grantd.v1.ConfirmPersonRequest_Identity" json:"identity,omitempty"`
-	Reason        string                        `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Identity ConfirmPersonRequest_Identity `protobuf:"varint,3,opt,name=identity,proto3,enum=grantd.v1.ConfirmPersonRequest_Identity" json:"identity,omitempty"`
+	Reason   string                        `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
+	// A confirmation decides the user's latest unconfirmed activation. If this is set, it must be that activation's DormantRights.index.
+	ActivationIndex uint64 `protobuf:"varint,5,opt,name=activation_index,json=activationIndex,proto3" json:"activation_index,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ConfirmPersonRequest) Reset() {
@@ -442,6 +444,13 @@ func (x *ConfirmPersonRequest) GetReason() string {
 		return x.Reason
 	}
 	return ""
+}
+
+func (x *ConfirmPersonRequest) GetActivationIndex() uint64 {
+	if x != nil {
+		return x.ActivationIndex
+	}
+	return 0
 }
 
 type ListPeopleRequest struct {
@@ -595,12 +604,13 @@ const file_grantd_v1_person_proto_rawDesc = "" +
 	"\x14UnlinkSubjectRequest\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"\xf4\x01\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\"\x9f\x02\n" +
 	"\x14ConfirmPersonRequest\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12D\n" +
 	"\bidentity\x18\x03 \x01(\x0e2(.grantd.v1.ConfirmPersonRequest.IdentityR\bidentity\x12\x16\n" +
-	"\x06reason\x18\x04 \x01(\tR\x06reason\"A\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\x12)\n" +
+	"\x10activation_index\x18\x05 \x01(\x04R\x0factivationIndex\"A\n" +
 	"\bIdentity\x12\x18\n" +
 	"\x14IDENTITY_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tRETURNING\x10\x01\x12\f\n" +

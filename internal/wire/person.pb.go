@@ -121,9 +121,55 @@ func (x *StoredTokenIDs) GetUserIdDigests() [][]byte {
 	return nil
 }
 
-// StoredDormancy has the dormant rights of one subject, and what ConfirmPerson needs to restore them.
+// StoredDormancies has the dormant rights of one subject, sorted by the index of their activation.
+type StoredDormancies struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Dormancies    []*StoredDormancy      `protobuf:"bytes,1,rep,name=dormancies,proto3" json:"dormancies,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoredDormancies) Reset() {
+	*x = StoredDormancies{}
+	mi := &file_grantd_wire_v1_person_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredDormancies) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredDormancies) ProtoMessage() {}
+
+func (x *StoredDormancies) ProtoReflect() protoreflect.Message {
+	mi := &file_grantd_wire_v1_person_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredDormancies.ProtoReflect.Descriptor instead.
+func (*StoredDormancies) Descriptor() ([]byte, []int) {
+	return file_grantd_wire_v1_person_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *StoredDormancies) GetDormancies() []*StoredDormancy {
+	if x != nil {
+		return x.Dormancies
+	}
+	return nil
+}
+
+// StoredDormancy has the rights of one subject that one activation has made dormant, and what ConfirmPerson needs to restore them.
 type StoredDormancy struct {
-	state  protoimpl.MessageState  `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Its entitlement_ids is not stored.
 	Rights *grantdv1.DormantRights `protobuf:"bytes,1,opt,name=rights,proto3" json:"rights,omitempty"`
 	// The user that was activated.
 	EntryId string `protobuf:"bytes,2,opt,name=entry_id,json=entryId,proto3" json:"entry_id,omitempty"`
@@ -132,13 +178,19 @@ type StoredDormancy struct {
 	AssignmentsIndex uint64 `protobuf:"varint,4,opt,name=assignments_index,json=assignmentsIndex,proto3" json:"assignments_index,omitempty"`
 	// Set with rights.refuses_earlier_credentials: the subject's history before the reuse that refuses them.
 	PreviousHistory *StoredSubjectHistory `protobuf:"bytes,5,opt,name=previous_history,json=previousHistory,proto3" json:"previous_history,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The last write that added to rights. The subject's earlier appointments as a group's administrator are dormant too.
+	LastIndex uint64 `protobuf:"varint,6,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	// The IDs of the entitlements that name the subject as a requester, as an approver and as their issuer, each sorted.
+	RequesterEntitlementIds []string `protobuf:"bytes,7,rep,name=requester_entitlement_ids,json=requesterEntitlementIds,proto3" json:"requester_entitlement_ids,omitempty"`
+	ApproverEntitlementIds  []string `protobuf:"bytes,8,rep,name=approver_entitlement_ids,json=approverEntitlementIds,proto3" json:"approver_entitlement_ids,omitempty"`
+	IssuerEntitlementIds    []string `protobuf:"bytes,9,rep,name=issuer_entitlement_ids,json=issuerEntitlementIds,proto3" json:"issuer_entitlement_ids,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *StoredDormancy) Reset() {
 	*x = StoredDormancy{}
-	mi := &file_grantd_wire_v1_person_proto_msgTypes[2]
+	mi := &file_grantd_wire_v1_person_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -150,7 +202,7 @@ func (x *StoredDormancy) String() string {
 func (*StoredDormancy) ProtoMessage() {}
 
 func (x *StoredDormancy) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_person_proto_msgTypes[2]
+	mi := &file_grantd_wire_v1_person_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -163,7 +215,7 @@ func (x *StoredDormancy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredDormancy.ProtoReflect.Descriptor instead.
 func (*StoredDormancy) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_person_proto_rawDescGZIP(), []int{2}
+	return file_grantd_wire_v1_person_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *StoredDormancy) GetRights() *grantdv1.DormantRights {
@@ -201,6 +253,34 @@ func (x *StoredDormancy) GetPreviousHistory() *StoredSubjectHistory {
 	return nil
 }
 
+func (x *StoredDormancy) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
+func (x *StoredDormancy) GetRequesterEntitlementIds() []string {
+	if x != nil {
+		return x.RequesterEntitlementIds
+	}
+	return nil
+}
+
+func (x *StoredDormancy) GetApproverEntitlementIds() []string {
+	if x != nil {
+		return x.ApproverEntitlementIds
+	}
+	return nil
+}
+
+func (x *StoredDormancy) GetIssuerEntitlementIds() []string {
+	if x != nil {
+		return x.IssuerEntitlementIds
+	}
+	return nil
+}
+
 var File_grantd_wire_v1_person_proto protoreflect.FileDescriptor
 
 const file_grantd_wire_v1_person_proto_rawDesc = "" +
@@ -210,13 +290,22 @@ const file_grantd_wire_v1_person_proto_rawDesc = "" +
 	"\tperson_id\x18\x01 \x01(\tR\bpersonId\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\"8\n" +
 	"\x0eStoredTokenIDs\x12&\n" +
-	"\x0fuser_id_digests\x18\x01 \x03(\fR\ruserIdDigests\"\xfd\x01\n" +
+	"\x0fuser_id_digests\x18\x01 \x03(\fR\ruserIdDigests\"R\n" +
+	"\x10StoredDormancies\x12>\n" +
+	"\n" +
+	"dormancies\x18\x01 \x03(\v2\x1e.grantd.wire.v1.StoredDormancyR\n" +
+	"dormancies\"\xc8\x03\n" +
 	"\x0eStoredDormancy\x120\n" +
 	"\x06rights\x18\x01 \x01(\v2\x18.grantd.v1.DormantRightsR\x06rights\x12\x19\n" +
 	"\bentry_id\x18\x02 \x01(\tR\aentryId\x12 \n" +
 	"\vprovisioner\x18\x03 \x01(\tR\vprovisioner\x12+\n" +
 	"\x11assignments_index\x18\x04 \x01(\x04R\x10assignmentsIndex\x12O\n" +
-	"\x10previous_history\x18\x05 \x01(\v2$.grantd.wire.v1.StoredSubjectHistoryR\x0fpreviousHistoryB&Z$polaris.example/grantd/internal/wireb\x06proto3"
+	"\x10previous_history\x18\x05 \x01(\v2$.grantd.wire.v1.StoredSubjectHistoryR\x0fpreviousHistory\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\x06 \x01(\x04R\tlastIndex\x12:\n" +
+	"\x19requester_entitlement_ids\x18\a \x03(\tR\x17requesterEntitlementIds\x128\n" +
+	"\x18approver_entitlement_ids\x18\b \x03(\tR\x16approverEntitlementIds\x124\n" +
+	"\x16issuer_entitlement_ids\x18\t \x03(\tR\x14issuerEntitlementIdsB&Z$polaris.example/grantd/internal/wireb\x06proto3"
 
 var (
 	file_grantd_wire_v1_person_proto_rawDescOnce sync.Once
@@ -230,22 +319,24 @@ func file_grantd_wire_v1_person_proto_rawDescGZIP() []byte {
 	return file_grantd_wire_v1_person_proto_rawDescData
 }
 
-var file_grantd_wire_v1_person_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_grantd_wire_v1_person_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_grantd_wire_v1_person_proto_goTypes = []any{
 	(*StoredPersonReference)(nil),  // 0: grantd.wire.v1.StoredPersonReference
 	(*StoredTokenIDs)(nil),         // 1: grantd.wire.v1.StoredTokenIDs
-	(*StoredDormancy)(nil),         // 2: grantd.wire.v1.StoredDormancy
-	(*grantdv1.DormantRights)(nil), // 3: grantd.v1.DormantRights
-	(*StoredSubjectHistory)(nil),   // 4: grantd.wire.v1.StoredSubjectHistory
+	(*StoredDormancies)(nil),       // 2: grantd.wire.v1.StoredDormancies
+	(*StoredDormancy)(nil),         // 3: grantd.wire.v1.StoredDormancy
+	(*grantdv1.DormantRights)(nil), // 4: grantd.v1.DormantRights
+	(*StoredSubjectHistory)(nil),   // 5: grantd.wire.v1.StoredSubjectHistory
 }
 var file_grantd_wire_v1_person_proto_depIdxs = []int32{
-	3, // 0: grantd.wire.v1.StoredDormancy.rights:type_name -> grantd.v1.DormantRights
-	4, // 1: grantd.wire.v1.StoredDormancy.previous_history:type_name -> grantd.wire.v1.StoredSubjectHistory
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	3, // 0: grantd.wire.v1.StoredDormancies.dormancies:type_name -> grantd.wire.v1.StoredDormancy
+	4, // 1: grantd.wire.v1.StoredDormancy.rights:type_name -> grantd.v1.DormantRights
+	5, // 2: grantd.wire.v1.StoredDormancy.previous_history:type_name -> grantd.wire.v1.StoredSubjectHistory
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_grantd_wire_v1_person_proto_init() }
@@ -260,7 +351,7 @@ func file_grantd_wire_v1_person_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_grantd_wire_v1_person_proto_rawDesc), len(file_grantd_wire_v1_person_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

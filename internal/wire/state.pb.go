@@ -1387,9 +1387,13 @@ type StoredEntryHistory struct {
 	ReplacementIndex         uint64 `protobuf:"varint,6,opt,name=replacement_index,json=replacementIndex,proto3" json:"replacement_index,omitempty"`
 	PreviousReplacementIndex uint64 `protobuf:"varint,7,opt,name=previous_replacement_index,json=previousReplacementIndex,proto3" json:"previous_replacement_index,omitempty"`
 	// From format 5: the user was created inactive, and has not been activated since.
-	NeverActive   bool `protobuf:"varint,8,opt,name=never_active,json=neverActive,proto3" json:"never_active,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NeverActive bool `protobuf:"varint,8,opt,name=never_active,json=neverActive,proto3" json:"never_active,omitempty"`
+	// From format 5: the activations that wait for ConfirmPerson, oldest first.
+	UnconfirmedActivations []*StoredActivation `protobuf:"bytes,9,rep,name=unconfirmed_activations,json=unconfirmedActivations,proto3" json:"unconfirmed_activations,omitempty"`
+	// From format 5: the subject that an inactive user had at its deactivation, if it has been renamed since.
+	OffboardedSubject string `protobuf:"bytes,10,opt,name=offboarded_subject,json=offboardedSubject,proto3" json:"offboarded_subject,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *StoredEntryHistory) Reset() {
@@ -1478,6 +1482,100 @@ func (x *StoredEntryHistory) GetNeverActive() bool {
 	return false
 }
 
+func (x *StoredEntryHistory) GetUnconfirmedActivations() []*StoredActivation {
+	if x != nil {
+		return x.UnconfirmedActivations
+	}
+	return nil
+}
+
+func (x *StoredEntryHistory) GetOffboardedSubject() string {
+	if x != nil {
+		return x.OffboardedSubject
+	}
+	return ""
+}
+
+// StoredActivation is a point at which a user's entry may have passed to a new hire.
+type StoredActivation struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Index     uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	UnixNanos int64                  `protobuf:"fixed64,2,opt,name=unix_nanos,json=unixNanos,proto3" json:"unix_nanos,omitempty"`
+	// The user has been deactivated since, so the next sign of another holder starts another activation.
+	HasEnded bool `protobuf:"varint,3,opt,name=has_ended,json=hasEnded,proto3" json:"has_ended,omitempty"`
+	// The subjects that have been linked to the user since. They belong to its present holder, whoever that is.
+	LaterSubjects []string `protobuf:"bytes,4,rep,name=later_subjects,json=laterSubjects,proto3" json:"later_subjects,omitempty"`
+	// An admin has reinstated the user since. That extends to the earlier holder's other subjects if it has returned.
+	IsReinstated  bool `protobuf:"varint,5,opt,name=is_reinstated,json=isReinstated,proto3" json:"is_reinstated,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoredActivation) Reset() {
+	*x = StoredActivation{}
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredActivation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredActivation) ProtoMessage() {}
+
+func (x *StoredActivation) ProtoReflect() protoreflect.Message {
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredActivation.ProtoReflect.Descriptor instead.
+func (*StoredActivation) Descriptor() ([]byte, []int) {
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *StoredActivation) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *StoredActivation) GetUnixNanos() int64 {
+	if x != nil {
+		return x.UnixNanos
+	}
+	return 0
+}
+
+func (x *StoredActivation) GetHasEnded() bool {
+	if x != nil {
+		return x.HasEnded
+	}
+	return false
+}
+
+func (x *StoredActivation) GetLaterSubjects() []string {
+	if x != nil {
+		return x.LaterSubjects
+	}
+	return nil
+}
+
+func (x *StoredActivation) GetIsReinstated() bool {
+	if x != nil {
+		return x.IsReinstated
+	}
+	return false
+}
+
 // StoredSuspendedUser is a user with an admin's suspension. Format 3 stores only those that were deleted during it.
 type StoredSuspendedUser struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1488,7 +1586,7 @@ type StoredSuspendedUser struct {
 
 func (x *StoredSuspendedUser) Reset() {
 	*x = StoredSuspendedUser{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[15]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1500,7 +1598,7 @@ func (x *StoredSuspendedUser) String() string {
 func (*StoredSuspendedUser) ProtoMessage() {}
 
 func (x *StoredSuspendedUser) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[15]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1513,7 +1611,7 @@ func (x *StoredSuspendedUser) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredSuspendedUser.ProtoReflect.Descriptor instead.
 func (*StoredSuspendedUser) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{15}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *StoredSuspendedUser) GetSubject() string {
@@ -1534,7 +1632,7 @@ type StoredCreatorAppointment struct {
 
 func (x *StoredCreatorAppointment) Reset() {
 	*x = StoredCreatorAppointment{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[16]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1546,7 +1644,7 @@ func (x *StoredCreatorAppointment) String() string {
 func (*StoredCreatorAppointment) ProtoMessage() {}
 
 func (x *StoredCreatorAppointment) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[16]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1559,7 +1657,7 @@ func (x *StoredCreatorAppointment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredCreatorAppointment.ProtoReflect.Descriptor instead.
 func (*StoredCreatorAppointment) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{16}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StoredCreatorAppointment) GetByAdmin() bool {
@@ -1579,7 +1677,7 @@ type StoredAdminsChange struct {
 
 func (x *StoredAdminsChange) Reset() {
 	*x = StoredAdminsChange{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[17]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1591,7 +1689,7 @@ func (x *StoredAdminsChange) String() string {
 func (*StoredAdminsChange) ProtoMessage() {}
 
 func (x *StoredAdminsChange) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[17]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1604,7 +1702,7 @@ func (x *StoredAdminsChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredAdminsChange.ProtoReflect.Descriptor instead.
 func (*StoredAdminsChange) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{17}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *StoredAdminsChange) GetIndex() uint64 {
@@ -1624,7 +1722,7 @@ type StoredGroupRoot struct {
 
 func (x *StoredGroupRoot) Reset() {
 	*x = StoredGroupRoot{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[18]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1636,7 +1734,7 @@ func (x *StoredGroupRoot) String() string {
 func (*StoredGroupRoot) ProtoMessage() {}
 
 func (x *StoredGroupRoot) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[18]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1649,7 +1747,7 @@ func (x *StoredGroupRoot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredGroupRoot.ProtoReflect.Descriptor instead.
 func (*StoredGroupRoot) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{18}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *StoredGroupRoot) GetIdKey() []byte {
@@ -1677,7 +1775,7 @@ type StoredRevocation struct {
 
 func (x *StoredRevocation) Reset() {
 	*x = StoredRevocation{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[19]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1689,7 +1787,7 @@ func (x *StoredRevocation) String() string {
 func (*StoredRevocation) ProtoMessage() {}
 
 func (x *StoredRevocation) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[19]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1702,7 +1800,7 @@ func (x *StoredRevocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredRevocation.ProtoReflect.Descriptor instead.
 func (*StoredRevocation) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{19}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *StoredRevocation) GetRevoker() string {
@@ -1757,7 +1855,7 @@ type StoredShapes struct {
 
 func (x *StoredShapes) Reset() {
 	*x = StoredShapes{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[20]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1769,7 +1867,7 @@ func (x *StoredShapes) String() string {
 func (*StoredShapes) ProtoMessage() {}
 
 func (x *StoredShapes) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[20]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1782,7 +1880,7 @@ func (x *StoredShapes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredShapes.ProtoReflect.Descriptor instead.
 func (*StoredShapes) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{20}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *StoredShapes) GetShapes() []*StoredShapes_Shape {
@@ -1806,7 +1904,7 @@ type StoredActionSet struct {
 
 func (x *StoredActionSet) Reset() {
 	*x = StoredActionSet{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[21]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1818,7 +1916,7 @@ func (x *StoredActionSet) String() string {
 func (*StoredActionSet) ProtoMessage() {}
 
 func (x *StoredActionSet) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[21]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1831,7 +1929,7 @@ func (x *StoredActionSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredActionSet.ProtoReflect.Descriptor instead.
 func (*StoredActionSet) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{21}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *StoredActionSet) GetActions() []string {
@@ -1872,7 +1970,7 @@ type StoredRoleBinding struct {
 
 func (x *StoredRoleBinding) Reset() {
 	*x = StoredRoleBinding{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[22]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1884,7 +1982,7 @@ func (x *StoredRoleBinding) String() string {
 func (*StoredRoleBinding) ProtoMessage() {}
 
 func (x *StoredRoleBinding) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[22]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1897,7 +1995,7 @@ func (x *StoredRoleBinding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredRoleBinding.ProtoReflect.Descriptor instead.
 func (*StoredRoleBinding) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{22}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *StoredRoleBinding) GetScopes() []*grantdv1.RoleScope {
@@ -1924,8 +2022,8 @@ type StoredRequest struct {
 	IsRetainedWithGrant bool `protobuf:"varint,13,opt,name=is_retained_with_grant,json=isRetainedWithGrant,proto3" json:"is_retained_with_grant,omitempty"`
 	// From format 4, the credential groups among the entitlement's requesters that the requester had.
 	RequesterGroups *grantdv1.Principals `protobuf:"bytes,14,opt,name=requester_groups,json=requesterGroups,proto3" json:"requester_groups,omitempty"`
-	// From format 5: the requester had other paths than path_keys to the entitlement's stored groups. The grants then have
-	// no path in the check index, but StoredDependencies on path_keys, which is replaced if one of its memberships is removed.
+	// From format 5: the grants have no path in the check index. They, or the pending request, have
+	// StoredDependencies on path_keys, which is replaced by another path if one of its memberships is removed.
 	HasReplaceablePath bool `protobuf:"varint,15,opt,name=has_replaceable_path,json=hasReplaceablePath,proto3" json:"has_replaceable_path,omitempty"`
 	// From format 5, for a granted extension: the IDs, in key form, of the earlier requests of its grants with an undelivered break-glass message.
 	UnnotifiedRequestKeys [][]byte `protobuf:"bytes,16,rep,name=unnotified_request_keys,json=unnotifiedRequestKeys,proto3" json:"unnotified_request_keys,omitempty"`
@@ -1935,7 +2033,7 @@ type StoredRequest struct {
 
 func (x *StoredRequest) Reset() {
 	*x = StoredRequest{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[23]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1947,7 +2045,7 @@ func (x *StoredRequest) String() string {
 func (*StoredRequest) ProtoMessage() {}
 
 func (x *StoredRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[23]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1960,7 +2058,7 @@ func (x *StoredRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredRequest.ProtoReflect.Descriptor instead.
 func (*StoredRequest) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{23}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *StoredRequest) GetRequest() *grantdv1.AccessRequest {
@@ -2048,7 +2146,7 @@ type StoredApproval struct {
 
 func (x *StoredApproval) Reset() {
 	*x = StoredApproval{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[24]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2060,7 +2158,7 @@ func (x *StoredApproval) String() string {
 func (*StoredApproval) ProtoMessage() {}
 
 func (x *StoredApproval) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[24]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2073,7 +2171,7 @@ func (x *StoredApproval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredApproval.ProtoReflect.Descriptor instead.
 func (*StoredApproval) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{24}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *StoredApproval) GetSubject() string {
@@ -2114,7 +2212,7 @@ type StoredReinstatements struct {
 
 func (x *StoredReinstatements) Reset() {
 	*x = StoredReinstatements{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[25]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2126,7 +2224,7 @@ func (x *StoredReinstatements) String() string {
 func (*StoredReinstatements) ProtoMessage() {}
 
 func (x *StoredReinstatements) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[25]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2139,7 +2237,7 @@ func (x *StoredReinstatements) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredReinstatements.ProtoReflect.Descriptor instead.
 func (*StoredReinstatements) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{25}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *StoredReinstatements) GetCount() uint64 {
@@ -2159,7 +2257,7 @@ type StoredPendingRequests struct {
 
 func (x *StoredPendingRequests) Reset() {
 	*x = StoredPendingRequests{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[26]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2171,7 +2269,7 @@ func (x *StoredPendingRequests) String() string {
 func (*StoredPendingRequests) ProtoMessage() {}
 
 func (x *StoredPendingRequests) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[26]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2184,7 +2282,7 @@ func (x *StoredPendingRequests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredPendingRequests.ProtoReflect.Descriptor instead.
 func (*StoredPendingRequests) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{26}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *StoredPendingRequests) GetRequestKeys() [][]byte {
@@ -2205,7 +2303,7 @@ type StoredRequestQuota struct {
 
 func (x *StoredRequestQuota) Reset() {
 	*x = StoredRequestQuota{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[27]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2217,7 +2315,7 @@ func (x *StoredRequestQuota) String() string {
 func (*StoredRequestQuota) ProtoMessage() {}
 
 func (x *StoredRequestQuota) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[27]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2230,7 +2328,7 @@ func (x *StoredRequestQuota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredRequestQuota.ProtoReflect.Descriptor instead.
 func (*StoredRequestQuota) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{27}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *StoredRequestQuota) GetRefilledUnixNanos() int64 {
@@ -2258,7 +2356,7 @@ type StoredSubjectRevocation struct {
 
 func (x *StoredSubjectRevocation) Reset() {
 	*x = StoredSubjectRevocation{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[28]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2270,7 +2368,7 @@ func (x *StoredSubjectRevocation) String() string {
 func (*StoredSubjectRevocation) ProtoMessage() {}
 
 func (x *StoredSubjectRevocation) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[28]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2283,7 +2381,7 @@ func (x *StoredSubjectRevocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredSubjectRevocation.ProtoReflect.Descriptor instead.
 func (*StoredSubjectRevocation) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{28}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *StoredSubjectRevocation) GetSubject() string {
@@ -2323,7 +2421,7 @@ type StoredOutcome struct {
 
 func (x *StoredOutcome) Reset() {
 	*x = StoredOutcome{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[29]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2335,7 +2433,7 @@ func (x *StoredOutcome) String() string {
 func (*StoredOutcome) ProtoMessage() {}
 
 func (x *StoredOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[29]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2348,7 +2446,7 @@ func (x *StoredOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredOutcome.ProtoReflect.Descriptor instead.
 func (*StoredOutcome) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{29}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *StoredOutcome) GetRequestHash() []byte {
@@ -2427,7 +2525,7 @@ type StoredClosedIDs struct {
 
 func (x *StoredClosedIDs) Reset() {
 	*x = StoredClosedIDs{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[30]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2439,7 +2537,7 @@ func (x *StoredClosedIDs) String() string {
 func (*StoredClosedIDs) ProtoMessage() {}
 
 func (x *StoredClosedIDs) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[30]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2452,7 +2550,7 @@ func (x *StoredClosedIDs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredClosedIDs.ProtoReflect.Descriptor instead.
 func (*StoredClosedIDs) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{30}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *StoredClosedIDs) GetStartUnixNanos() int64 {
@@ -2487,7 +2585,7 @@ type StoredQuota struct {
 
 func (x *StoredQuota) Reset() {
 	*x = StoredQuota{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[31]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2499,7 +2597,7 @@ func (x *StoredQuota) String() string {
 func (*StoredQuota) ProtoMessage() {}
 
 func (x *StoredQuota) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[31]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2512,7 +2610,7 @@ func (x *StoredQuota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredQuota.ProtoReflect.Descriptor instead.
 func (*StoredQuota) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{31}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *StoredQuota) GetLimit() *grantdv1.QuotaAmount {
@@ -2542,7 +2640,7 @@ type StoredQuotaUsage struct {
 
 func (x *StoredQuotaUsage) Reset() {
 	*x = StoredQuotaUsage{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[32]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2554,7 +2652,7 @@ func (x *StoredQuotaUsage) String() string {
 func (*StoredQuotaUsage) ProtoMessage() {}
 
 func (x *StoredQuotaUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[32]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2567,7 +2665,7 @@ func (x *StoredQuotaUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredQuotaUsage.ProtoReflect.Descriptor instead.
 func (*StoredQuotaUsage) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{32}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *StoredQuotaUsage) GetBucket() uint64 {
@@ -2610,7 +2708,7 @@ type StoredQuotaPeak struct {
 
 func (x *StoredQuotaPeak) Reset() {
 	*x = StoredQuotaPeak{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[33]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2622,7 +2720,7 @@ func (x *StoredQuotaPeak) String() string {
 func (*StoredQuotaPeak) ProtoMessage() {}
 
 func (x *StoredQuotaPeak) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[33]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2635,7 +2733,7 @@ func (x *StoredQuotaPeak) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredQuotaPeak.ProtoReflect.Descriptor instead.
 func (*StoredQuotaPeak) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{33}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *StoredQuotaPeak) GetSubject() string {
@@ -2673,7 +2771,7 @@ type StoredPurge struct {
 
 func (x *StoredPurge) Reset() {
 	*x = StoredPurge{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[34]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2685,7 +2783,7 @@ func (x *StoredPurge) String() string {
 func (*StoredPurge) ProtoMessage() {}
 
 func (x *StoredPurge) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[34]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2698,7 +2796,7 @@ func (x *StoredPurge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredPurge.ProtoReflect.Descriptor instead.
 func (*StoredPurge) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{34}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *StoredPurge) GetNextKey() []byte {
@@ -2749,7 +2847,7 @@ type StoredPurgeDeferral struct {
 
 func (x *StoredPurgeDeferral) Reset() {
 	*x = StoredPurgeDeferral{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[35]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2761,7 +2859,7 @@ func (x *StoredPurgeDeferral) String() string {
 func (*StoredPurgeDeferral) ProtoMessage() {}
 
 func (x *StoredPurgeDeferral) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[35]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2774,7 +2872,7 @@ func (x *StoredPurgeDeferral) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredPurgeDeferral.ProtoReflect.Descriptor instead.
 func (*StoredPurgeDeferral) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{35}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *StoredPurgeDeferral) GetBucket() uint64 {
@@ -2812,7 +2910,7 @@ type StoredPurgeFrame struct {
 
 func (x *StoredPurgeFrame) Reset() {
 	*x = StoredPurgeFrame{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[36]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2824,7 +2922,7 @@ func (x *StoredPurgeFrame) String() string {
 func (*StoredPurgeFrame) ProtoMessage() {}
 
 func (x *StoredPurgeFrame) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[36]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2837,7 +2935,7 @@ func (x *StoredPurgeFrame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredPurgeFrame.ProtoReflect.Descriptor instead.
 func (*StoredPurgeFrame) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{36}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *StoredPurgeFrame) GetIdKey() []byte {
@@ -2907,7 +3005,7 @@ type StoredSpellings_Spelling struct {
 
 func (x *StoredSpellings_Spelling) Reset() {
 	*x = StoredSpellings_Spelling{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[37]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2919,7 +3017,7 @@ func (x *StoredSpellings_Spelling) String() string {
 func (*StoredSpellings_Spelling) ProtoMessage() {}
 
 func (x *StoredSpellings_Spelling) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[37]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2961,7 +3059,7 @@ type StoredDependencies_Dependency struct {
 
 func (x *StoredDependencies_Dependency) Reset() {
 	*x = StoredDependencies_Dependency{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[38]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2973,7 +3071,7 @@ func (x *StoredDependencies_Dependency) String() string {
 func (*StoredDependencies_Dependency) ProtoMessage() {}
 
 func (x *StoredDependencies_Dependency) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[38]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3021,7 +3119,7 @@ type StoredEntryHistory_Removal struct {
 
 func (x *StoredEntryHistory_Removal) Reset() {
 	*x = StoredEntryHistory_Removal{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[39]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3033,7 +3131,7 @@ func (x *StoredEntryHistory_Removal) String() string {
 func (*StoredEntryHistory_Removal) ProtoMessage() {}
 
 func (x *StoredEntryHistory_Removal) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[39]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3082,7 +3180,7 @@ type StoredShapes_Shape struct {
 
 func (x *StoredShapes_Shape) Reset() {
 	*x = StoredShapes_Shape{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[40]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3094,7 +3192,7 @@ func (x *StoredShapes_Shape) String() string {
 func (*StoredShapes_Shape) ProtoMessage() {}
 
 func (x *StoredShapes_Shape) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[40]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3107,7 +3205,7 @@ func (x *StoredShapes_Shape) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredShapes_Shape.ProtoReflect.Descriptor instead.
 func (*StoredShapes_Shape) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{20, 0}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{21, 0}
 }
 
 func (x *StoredShapes_Shape) GetWildcards() uint64 {
@@ -3300,7 +3398,7 @@ const file_grantd_wire_v1_state_proto_rawDesc = "" +
 	"\x18refused_start_unix_nanos\x18\n" +
 	" \x01(\x10R\x15refusedStartUnixNanos\x123\n" +
 	"\x16refused_end_unix_nanos\x18\v \x01(\x10R\x13refusedEndUnixNanos\x12$\n" +
-	"\x0euser_id_digest\x18\f \x01(\fR\fuserIdDigest\"\xd5\x03\n" +
+	"\x0euser_id_digest\x18\f \x01(\fR\fuserIdDigest\"\xdf\x04\n" +
 	"\x12StoredEntryHistory\x12F\n" +
 	"\bremovals\x18\x01 \x03(\v2*.grantd.wire.v1.StoredEntryHistory.RemovalR\bremovals\x12#\n" +
 	"\rdropped_index\x18\x02 \x01(\x04R\fdroppedIndex\x124\n" +
@@ -3309,10 +3407,20 @@ const file_grantd_wire_v1_state_proto_rawDesc = "" +
 	"\x0fuser_generation\x18\x05 \x01(\x04R\x0euserGeneration\x12+\n" +
 	"\x11replacement_index\x18\x06 \x01(\x04R\x10replacementIndex\x12<\n" +
 	"\x1aprevious_replacement_index\x18\a \x01(\x04R\x18previousReplacementIndex\x12!\n" +
-	"\fnever_active\x18\b \x01(\bR\vneverActive\x1a5\n" +
+	"\fnever_active\x18\b \x01(\bR\vneverActive\x12Y\n" +
+	"\x17unconfirmed_activations\x18\t \x03(\v2 .grantd.wire.v1.StoredActivationR\x16unconfirmedActivations\x12-\n" +
+	"\x12offboarded_subject\x18\n" +
+	" \x01(\tR\x11offboardedSubject\x1a5\n" +
 	"\aRemoval\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"/\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xb0\x01\n" +
+	"\x10StoredActivation\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1d\n" +
+	"\n" +
+	"unix_nanos\x18\x02 \x01(\x10R\tunixNanos\x12\x1b\n" +
+	"\thas_ended\x18\x03 \x01(\bR\bhasEnded\x12%\n" +
+	"\x0elater_subjects\x18\x04 \x03(\tR\rlaterSubjects\x12#\n" +
+	"\ris_reinstated\x18\x05 \x01(\bR\fisReinstated\"/\n" +
 	"\x13StoredSuspendedUser\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\"5\n" +
 	"\x18StoredCreatorAppointment\x12\x19\n" +
@@ -3434,7 +3542,7 @@ func file_grantd_wire_v1_state_proto_rawDescGZIP() []byte {
 	return file_grantd_wire_v1_state_proto_rawDescData
 }
 
-var file_grantd_wire_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_grantd_wire_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_grantd_wire_v1_state_proto_goTypes = []any{
 	(*StoredProgress)(nil),                // 0: grantd.wire.v1.StoredProgress
 	(*StoredAuditChain)(nil),              // 1: grantd.wire.v1.StoredAuditChain
@@ -3451,72 +3559,74 @@ var file_grantd_wire_v1_state_proto_goTypes = []any{
 	(*StoredAssignments)(nil),             // 12: grantd.wire.v1.StoredAssignments
 	(*StoredSubjectHistory)(nil),          // 13: grantd.wire.v1.StoredSubjectHistory
 	(*StoredEntryHistory)(nil),            // 14: grantd.wire.v1.StoredEntryHistory
-	(*StoredSuspendedUser)(nil),           // 15: grantd.wire.v1.StoredSuspendedUser
-	(*StoredCreatorAppointment)(nil),      // 16: grantd.wire.v1.StoredCreatorAppointment
-	(*StoredAdminsChange)(nil),            // 17: grantd.wire.v1.StoredAdminsChange
-	(*StoredGroupRoot)(nil),               // 18: grantd.wire.v1.StoredGroupRoot
-	(*StoredRevocation)(nil),              // 19: grantd.wire.v1.StoredRevocation
-	(*StoredShapes)(nil),                  // 20: grantd.wire.v1.StoredShapes
-	(*StoredActionSet)(nil),               // 21: grantd.wire.v1.StoredActionSet
-	(*StoredRoleBinding)(nil),             // 22: grantd.wire.v1.StoredRoleBinding
-	(*StoredRequest)(nil),                 // 23: grantd.wire.v1.StoredRequest
-	(*StoredApproval)(nil),                // 24: grantd.wire.v1.StoredApproval
-	(*StoredReinstatements)(nil),          // 25: grantd.wire.v1.StoredReinstatements
-	(*StoredPendingRequests)(nil),         // 26: grantd.wire.v1.StoredPendingRequests
-	(*StoredRequestQuota)(nil),            // 27: grantd.wire.v1.StoredRequestQuota
-	(*StoredSubjectRevocation)(nil),       // 28: grantd.wire.v1.StoredSubjectRevocation
-	(*StoredOutcome)(nil),                 // 29: grantd.wire.v1.StoredOutcome
-	(*StoredClosedIDs)(nil),               // 30: grantd.wire.v1.StoredClosedIDs
-	(*StoredQuota)(nil),                   // 31: grantd.wire.v1.StoredQuota
-	(*StoredQuotaUsage)(nil),              // 32: grantd.wire.v1.StoredQuotaUsage
-	(*StoredQuotaPeak)(nil),               // 33: grantd.wire.v1.StoredQuotaPeak
-	(*StoredPurge)(nil),                   // 34: grantd.wire.v1.StoredPurge
-	(*StoredPurgeDeferral)(nil),           // 35: grantd.wire.v1.StoredPurgeDeferral
-	(*StoredPurgeFrame)(nil),              // 36: grantd.wire.v1.StoredPurgeFrame
-	(*StoredSpellings_Spelling)(nil),      // 37: grantd.wire.v1.StoredSpellings.Spelling
-	(*StoredDependencies_Dependency)(nil), // 38: grantd.wire.v1.StoredDependencies.Dependency
-	(*StoredEntryHistory_Removal)(nil),    // 39: grantd.wire.v1.StoredEntryHistory.Removal
-	(*StoredShapes_Shape)(nil),            // 40: grantd.wire.v1.StoredShapes.Shape
-	(*grantdv1.QuotaAmount)(nil),          // 41: grantd.v1.QuotaAmount
-	(*grantdv1.AuditRecord)(nil),          // 42: grantd.v1.AuditRecord
-	(*grantdv1.RoleScope)(nil),            // 43: grantd.v1.RoleScope
-	(*grantdv1.AccessRequest)(nil),        // 44: grantd.v1.AccessRequest
-	(*grantdv1.Principals)(nil),           // 45: grantd.v1.Principals
-	(*grantdv1.Error)(nil),                // 46: grantd.v1.Error
-	(*grantdv1.WriteResult)(nil),          // 47: grantd.v1.WriteResult
+	(*StoredActivation)(nil),              // 15: grantd.wire.v1.StoredActivation
+	(*StoredSuspendedUser)(nil),           // 16: grantd.wire.v1.StoredSuspendedUser
+	(*StoredCreatorAppointment)(nil),      // 17: grantd.wire.v1.StoredCreatorAppointment
+	(*StoredAdminsChange)(nil),            // 18: grantd.wire.v1.StoredAdminsChange
+	(*StoredGroupRoot)(nil),               // 19: grantd.wire.v1.StoredGroupRoot
+	(*StoredRevocation)(nil),              // 20: grantd.wire.v1.StoredRevocation
+	(*StoredShapes)(nil),                  // 21: grantd.wire.v1.StoredShapes
+	(*StoredActionSet)(nil),               // 22: grantd.wire.v1.StoredActionSet
+	(*StoredRoleBinding)(nil),             // 23: grantd.wire.v1.StoredRoleBinding
+	(*StoredRequest)(nil),                 // 24: grantd.wire.v1.StoredRequest
+	(*StoredApproval)(nil),                // 25: grantd.wire.v1.StoredApproval
+	(*StoredReinstatements)(nil),          // 26: grantd.wire.v1.StoredReinstatements
+	(*StoredPendingRequests)(nil),         // 27: grantd.wire.v1.StoredPendingRequests
+	(*StoredRequestQuota)(nil),            // 28: grantd.wire.v1.StoredRequestQuota
+	(*StoredSubjectRevocation)(nil),       // 29: grantd.wire.v1.StoredSubjectRevocation
+	(*StoredOutcome)(nil),                 // 30: grantd.wire.v1.StoredOutcome
+	(*StoredClosedIDs)(nil),               // 31: grantd.wire.v1.StoredClosedIDs
+	(*StoredQuota)(nil),                   // 32: grantd.wire.v1.StoredQuota
+	(*StoredQuotaUsage)(nil),              // 33: grantd.wire.v1.StoredQuotaUsage
+	(*StoredQuotaPeak)(nil),               // 34: grantd.wire.v1.StoredQuotaPeak
+	(*StoredPurge)(nil),                   // 35: grantd.wire.v1.StoredPurge
+	(*StoredPurgeDeferral)(nil),           // 36: grantd.wire.v1.StoredPurgeDeferral
+	(*StoredPurgeFrame)(nil),              // 37: grantd.wire.v1.StoredPurgeFrame
+	(*StoredSpellings_Spelling)(nil),      // 38: grantd.wire.v1.StoredSpellings.Spelling
+	(*StoredDependencies_Dependency)(nil), // 39: grantd.wire.v1.StoredDependencies.Dependency
+	(*StoredEntryHistory_Removal)(nil),    // 40: grantd.wire.v1.StoredEntryHistory.Removal
+	(*StoredShapes_Shape)(nil),            // 41: grantd.wire.v1.StoredShapes.Shape
+	(*grantdv1.QuotaAmount)(nil),          // 42: grantd.v1.QuotaAmount
+	(*grantdv1.AuditRecord)(nil),          // 43: grantd.v1.AuditRecord
+	(*grantdv1.RoleScope)(nil),            // 44: grantd.v1.RoleScope
+	(*grantdv1.AccessRequest)(nil),        // 45: grantd.v1.AccessRequest
+	(*grantdv1.Principals)(nil),           // 46: grantd.v1.Principals
+	(*grantdv1.Error)(nil),                // 47: grantd.v1.Error
+	(*grantdv1.WriteResult)(nil),          // 48: grantd.v1.WriteResult
 }
 var file_grantd_wire_v1_state_proto_depIdxs = []int32{
 	1,  // 0: grantd.wire.v1.StoredProgress.audit:type_name -> grantd.wire.v1.StoredAuditChain
-	30, // 1: grantd.wire.v1.StoredProgress.closed_ids:type_name -> grantd.wire.v1.StoredClosedIDs
-	41, // 2: grantd.wire.v1.StoredProgress.default_quota:type_name -> grantd.v1.QuotaAmount
-	33, // 3: grantd.wire.v1.StoredProgress.quota_peak:type_name -> grantd.wire.v1.StoredQuotaPeak
-	34, // 4: grantd.wire.v1.StoredProgress.purge:type_name -> grantd.wire.v1.StoredPurge
+	31, // 1: grantd.wire.v1.StoredProgress.closed_ids:type_name -> grantd.wire.v1.StoredClosedIDs
+	42, // 2: grantd.wire.v1.StoredProgress.default_quota:type_name -> grantd.v1.QuotaAmount
+	34, // 3: grantd.wire.v1.StoredProgress.quota_peak:type_name -> grantd.wire.v1.StoredQuotaPeak
+	35, // 4: grantd.wire.v1.StoredProgress.purge:type_name -> grantd.wire.v1.StoredPurge
 	3,  // 5: grantd.wire.v1.StoredAuditChain.complete:type_name -> grantd.wire.v1.StoredAuditWindow
 	3,  // 6: grantd.wire.v1.StoredAuditChain.security:type_name -> grantd.wire.v1.StoredAuditWindow
 	4,  // 7: grantd.wire.v1.StoredAuditChain.recent_observations:type_name -> grantd.wire.v1.StoredRecentObservation
 	2,  // 8: grantd.wire.v1.StoredAuditChain.refusal_usages:type_name -> grantd.wire.v1.StoredRefusalUsage
-	42, // 9: grantd.wire.v1.StoredAuditRecord.record:type_name -> grantd.v1.AuditRecord
+	43, // 9: grantd.wire.v1.StoredAuditRecord.record:type_name -> grantd.v1.AuditRecord
 	6,  // 10: grantd.wire.v1.StoredAuditRecord.evidence:type_name -> grantd.wire.v1.StoredEvidenceReference
-	19, // 11: grantd.wire.v1.StoredGrant.revocation:type_name -> grantd.wire.v1.StoredRevocation
-	37, // 12: grantd.wire.v1.StoredSpellings.spellings:type_name -> grantd.wire.v1.StoredSpellings.Spelling
-	38, // 13: grantd.wire.v1.StoredDependencies.dependencies:type_name -> grantd.wire.v1.StoredDependencies.Dependency
-	39, // 14: grantd.wire.v1.StoredEntryHistory.removals:type_name -> grantd.wire.v1.StoredEntryHistory.Removal
-	40, // 15: grantd.wire.v1.StoredShapes.shapes:type_name -> grantd.wire.v1.StoredShapes.Shape
-	43, // 16: grantd.wire.v1.StoredRoleBinding.scopes:type_name -> grantd.v1.RoleScope
-	44, // 17: grantd.wire.v1.StoredRequest.request:type_name -> grantd.v1.AccessRequest
-	24, // 18: grantd.wire.v1.StoredRequest.approvals:type_name -> grantd.wire.v1.StoredApproval
-	45, // 19: grantd.wire.v1.StoredRequest.requester_groups:type_name -> grantd.v1.Principals
-	46, // 20: grantd.wire.v1.StoredOutcome.error:type_name -> grantd.v1.Error
-	47, // 21: grantd.wire.v1.StoredOutcome.result:type_name -> grantd.v1.WriteResult
-	41, // 22: grantd.wire.v1.StoredQuota.limit:type_name -> grantd.v1.QuotaAmount
-	32, // 23: grantd.wire.v1.StoredQuota.usages:type_name -> grantd.wire.v1.StoredQuotaUsage
-	36, // 24: grantd.wire.v1.StoredPurge.stack:type_name -> grantd.wire.v1.StoredPurgeFrame
-	35, // 25: grantd.wire.v1.StoredPurge.deferrals:type_name -> grantd.wire.v1.StoredPurgeDeferral
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	20, // 11: grantd.wire.v1.StoredGrant.revocation:type_name -> grantd.wire.v1.StoredRevocation
+	38, // 12: grantd.wire.v1.StoredSpellings.spellings:type_name -> grantd.wire.v1.StoredSpellings.Spelling
+	39, // 13: grantd.wire.v1.StoredDependencies.dependencies:type_name -> grantd.wire.v1.StoredDependencies.Dependency
+	40, // 14: grantd.wire.v1.StoredEntryHistory.removals:type_name -> grantd.wire.v1.StoredEntryHistory.Removal
+	15, // 15: grantd.wire.v1.StoredEntryHistory.unconfirmed_activations:type_name -> grantd.wire.v1.StoredActivation
+	41, // 16: grantd.wire.v1.StoredShapes.shapes:type_name -> grantd.wire.v1.StoredShapes.Shape
+	44, // 17: grantd.wire.v1.StoredRoleBinding.scopes:type_name -> grantd.v1.RoleScope
+	45, // 18: grantd.wire.v1.StoredRequest.request:type_name -> grantd.v1.AccessRequest
+	25, // 19: grantd.wire.v1.StoredRequest.approvals:type_name -> grantd.wire.v1.StoredApproval
+	46, // 20: grantd.wire.v1.StoredRequest.requester_groups:type_name -> grantd.v1.Principals
+	47, // 21: grantd.wire.v1.StoredOutcome.error:type_name -> grantd.v1.Error
+	48, // 22: grantd.wire.v1.StoredOutcome.result:type_name -> grantd.v1.WriteResult
+	42, // 23: grantd.wire.v1.StoredQuota.limit:type_name -> grantd.v1.QuotaAmount
+	33, // 24: grantd.wire.v1.StoredQuota.usages:type_name -> grantd.wire.v1.StoredQuotaUsage
+	37, // 25: grantd.wire.v1.StoredPurge.stack:type_name -> grantd.wire.v1.StoredPurgeFrame
+	36, // 26: grantd.wire.v1.StoredPurge.deferrals:type_name -> grantd.wire.v1.StoredPurgeDeferral
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_grantd_wire_v1_state_proto_init() }
@@ -3530,7 +3640,7 @@ func file_grantd_wire_v1_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_grantd_wire_v1_state_proto_rawDesc), len(file_grantd_wire_v1_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   41,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
