@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -28,6 +29,8 @@ const (
 	// thread keeps up with maxPacerWriteRate, and a client coalesces above minCoalescedRate.
 	maxPacerWriteRate = 6000
 	minCoalescedRate  = 100
+	// extraPacersPerSite allows for the pacer of the writes, and for those of further groups of hosts.
+	extraPacersPerSite = 2
 	// pacerLeadTime lets every pacer start before its first arrival.
 	pacerLeadTime = 50 * time.Millisecond
 
@@ -50,6 +53,8 @@ type Driver struct {
 	sites           []*siteClients
 	// lastPreloadedNumber is that of the last grant that was written before the load.
 	lastPreloadedNumber grantNumber
+	// ownsProcess is true if the Driver may change the settings of the Go runtime.
+	ownsProcess bool
 	// shardCount is the number of Drivers that share the load.
 	shardCount int
 	// streamCount numbers the random streams, each of which is derived from the seed.
@@ -223,6 +228,7 @@ func (d *Driver) startLoad(ctx context.Context, window window, checkRate float64
 func (d *Driver) startRecordedLoad(ctx context.Context, window window, checkRate float64, phase *phaseMeter) func() *loadRecord {
 	w, load := &d.workload, &loadRecord{window: window}
 	var pacers sync.WaitGroup
+	d.reserveProcessors(checkRate)
 	for _, site := range d.newSiteLoads(window) {
 		load.meters, site.meter.phase = append(load.meters, site.meter), phase
 		d.startTraffic(ctx, &pacers, site, checkRate)
@@ -249,6 +255,21 @@ func (d *Driver) newSiteLoads(window window) (loads []*siteLoad) {
 		load.others = slices.Concat(loads[:i], loads[i+1:])
 	}
 	return loads
+}
+
+// reserveProcessors raises GOMAXPROCS to the process's cores plus its pacers. A pacer keeps its processor during most
+// of its short sleeps, and Go polls the network promptly only while a processor is idle (journal/decisions/load-generator.md).
+func (d *Driver) reserveProcessors(checkRate float64) {
+	if !d.ownsProcess {
+		return
+	}
+	count, peakRate := max(1, runtime.NumCPU()/d.shardCount), checkRate*max(1, d.workload.PeakCheckFactor)+d.workload.BurstRate
+	for _, site := range d.sites {
+		count += int(countPacers(peakRate*site.share, len(site.checkers))) + extraPacersPerSite
+	}
+	if count > runtime.GOMAXPROCS(0) {
+		runtime.GOMAXPROCS(count)
+	}
 }
 
 func countPacers(checkRate float64, checkerCount int) float64 {

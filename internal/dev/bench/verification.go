@@ -62,7 +62,7 @@ func (s HistorySetup) startRecording() (record *history.History, finishRecording
 	}), nil
 }
 
-// newRecordingDriver returns a Driver whose history goes to a file.
+// newRecordingDriver returns the Driver of a generator process, whose history goes to a file.
 func newRecordingDriver(ctx context.Context, target Target, workload Workload, setup HistorySetup) (*Driver, error) {
 	record, finishRecording, err := setup.startRecording()
 	if err != nil {
@@ -72,7 +72,7 @@ func newRecordingDriver(ctx context.Context, target Target, workload Workload, s
 	if err != nil {
 		return nil, errors.Join(err, finishRecording())
 	}
-	driver.finishRecording = finishRecording
+	driver.finishRecording, driver.ownsProcess = finishRecording, true
 	return driver, nil
 }
 
