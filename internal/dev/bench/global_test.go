@@ -136,6 +136,15 @@ func TestTrafficOfALostSiteMovesToNewHosts(t *testing.T) {
 	}
 }
 
+func TestTimeWithoutTrafficIsNoOutage(t *testing.T) {
+	target, options := &fleetTarget{fakeTarget: newFakeTarget()}, newTestOptions(t, Global)
+	target.refusesChecks, options.SkipVerification = true, true
+	options.Workload.HostCount, options.Workload.FaultNames = 3, []string{loseSiteFault}
+	sites := requireRun(t, target, options).Sites
+	expectNear(t, "longest outage of the lost site", float64(sites[0].LongestOutage), 200, 0.05)
+	expectNear(t, "longest outage of another site", float64(sites[1].LongestOutage), 600, 0.05)
+}
+
 func TestMassEndingsExpireAndRevokeDuringTheRun(t *testing.T) {
 	target, result := runSmallGlobal(t, massEndingsFault)
 	childCounts, expiryCount := map[string]int{}, 0

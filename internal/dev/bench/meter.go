@@ -15,6 +15,8 @@ const outageResolution = history.Time(time.Millisecond)
 const (
 	slotHasSuccess uint32 = 1 << iota
 	slotHasFailure
+	// slotPausesTraffic marks the start of a time in which the site sends no check.
+	slotPausesTraffic
 )
 
 // checkClass is a check's relation to the writes of its key. Every check also counts in the figures for all checks.
@@ -169,12 +171,17 @@ func (m *siteMeter) getFailureCounts() map[failureKey]uint64 {
 	return counts
 }
 
+// markTrafficPause keeps failures on both sides of a pause that begins at start from counting as one outage.
+func (m *siteMeter) markTrafficPause(start history.Time) {
+	m.slots[(start-m.start)/outageResolution].Or(slotPausesTraffic)
+}
+
 // getLongestOutage returns the longest span from a failed check to the last one before a success.
 func (m *siteMeter) getLongestOutage() time.Duration {
 	longest, firstFailure := 0, -1
 	for i := range m.slots {
 		switch state := m.slots[i].Load(); {
-		case state&slotHasSuccess != 0:
+		case state&(slotHasSuccess|slotPausesTraffic) != 0:
 			firstFailure = -1
 		case state&slotHasFailure != 0:
 			if firstFailure < 0 {

@@ -54,6 +54,9 @@ func (w *Workload) listTrafficSegments(window window, site string) (segments []t
 
 // startTraffic adds to pacers those of site's checks and of its usual mix of writes.
 func (d *Driver) startTraffic(ctx context.Context, pacers *sync.WaitGroup, site *siteLoad, checkRate float64) {
+	if schedule := d.workload.getTrafficSchedule(); schedule.lostSite == site.Name {
+		site.meter.markTrafficPause(site.meter.getTime(schedule.relocation.start))
+	}
 	movedHosts := d.startMovedHosts(ctx, pacers, site)
 	for _, segment := range d.workload.listTrafficSegments(site.meter.window, site.Name) {
 		d.startChecks(ctx, pacers, site.meter, site.checkers, segment.start, segment.end, checkRate*site.share*segment.checkFactor)
