@@ -15,7 +15,7 @@ const outageResolution = history.Time(time.Millisecond)
 const (
 	slotHasSuccess uint32 = 1 << iota
 	slotHasFailure
-	// slotPausesTraffic marks the start of a time in which the site sends no check.
+	// slotPausesTraffic marks a time in which the site sends no check.
 	slotPausesTraffic
 )
 
@@ -171,9 +171,9 @@ func (m *siteMeter) getFailureCounts() map[failureKey]uint64 {
 	return counts
 }
 
-// markTrafficPause keeps failures on both sides of a pause that begins at start from counting as one outage.
-func (m *siteMeter) markTrafficPause(start history.Time) {
-	m.slots[(start-m.start)/outageResolution].Or(slotPausesTraffic)
+// markTrafficPause keeps failures on both sides of a pause that contains instant from counting as one outage.
+func (m *siteMeter) markTrafficPause(instant history.Time) {
+	m.slots[(instant-m.start)/outageResolution].Or(slotPausesTraffic)
 }
 
 // getLongestOutage returns the longest span from a failed check to the last one before a success.

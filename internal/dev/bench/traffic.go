@@ -55,7 +55,7 @@ func (w *Workload) listTrafficSegments(window window, site string) (segments []t
 // startTraffic adds to pacers those of site's checks and of its usual mix of writes.
 func (d *Driver) startTraffic(ctx context.Context, pacers *sync.WaitGroup, site *siteLoad, checkRate float64) {
 	if schedule := d.workload.getTrafficSchedule(); schedule.lostSite == site.Name {
-		site.meter.markTrafficPause(site.meter.getTime(schedule.relocation.start))
+		site.meter.markTrafficPause(site.meter.getTime((schedule.relocation.start + schedule.relocation.end) / 2))
 	}
 	movedHosts := d.startMovedHosts(ctx, pacers, site)
 	for _, segment := range d.workload.listTrafficSegments(site.meter.window, site.Name) {
@@ -70,12 +70,16 @@ func (d *Driver) startTraffic(ctx context.Context, pacers *sync.WaitGroup, site 
 
 // drawActiveSite returns site or any other one that is not lost at now.
 func (d *Driver) drawActiveSite(site *siteLoad, now history.Time, random *rand.Rand) *siteLoad {
-	schedule, index := d.workload.getTrafficSchedule(), random.IntN(len(site.others)+1)
-	if index == len(site.others) ||
-		site.others[index].Name == schedule.lostSite && schedule.relocation.containsOffset(time.Duration(now-site.meter.start)) {
+	index := random.IntN(len(site.others) + 1)
+	if index == len(site.others) || d.isSiteLost(site.others[index], now) {
 		return site
 	}
 	return site.others[index]
+}
+
+func (d *Driver) isSiteLost(site *siteLoad, now history.Time) bool {
+	schedule := d.workload.getTrafficSchedule()
+	return site.Name == schedule.lostSite && schedule.relocation.containsOffset(time.Duration(now-site.meter.start))
 }
 
 // movedHost replaces a host of a lost site. The traffic moves at once, so an established host sends its checks until it has connected.

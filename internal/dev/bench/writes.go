@@ -160,7 +160,8 @@ func (d *Driver) sendWrites(
 		inFlightCount.Add(1)
 		writers.Go(func() {
 			defer inFlightCount.Add(-1)
-			if query, isGranted := d.measureWrite(ctx, site, scheduled, write); isGranted && checkSite != nil {
+			query, isGranted := d.measureWrite(ctx, site, scheduled, write)
+			if isGranted && checkSite != nil && !d.isSiteLost(checkSite, d.clock.getTime()) {
 				d.checkAfterAcknowledgement(checkSite, query)
 			}
 		})
