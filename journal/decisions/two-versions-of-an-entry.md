@@ -25,3 +25,8 @@ can now lose an entry, where the cold start used to wait.
 ## What still waits
 
 The cold start waits for `accept-data-loss` if each version has two or more holders, or if fewer than four agreeing disks are verified.
+
+## Correction: only proved disks count
+
+The first version also counted rebooted disks that are recent by `max_unconfirmed_outage`. An independent model tester then lost an acknowledged revoke with a leader's image and one restored snapshot,
+in three of three seeds, where version 0.4.0 had waited (`TestColdStartKeepsTheOnlyCopyOfARevoke`). The cold start's inputs there equal those after plain reboots, so that case needs an operator again.

@@ -47,6 +47,12 @@ var consensusMutants = []mutant{
 		expectedFailure: `contradict each other`,
 	},
 	{
+		name:            "an unproved disk counts as a holder of a version",
+		edits:           []edit{{"protocol/recovery/conflict.go", "other.GetEvidence().GetProved() && ", ""}},
+		scenario:        "TestColdStartKeepsTheOnlyCopyOfARevoke",
+		expectedFailure: `allows the grant whose revoke was acknowledged`,
+	},
+	{
 		name:            "count of a version's holders omits the image",
 		edits:           []edit{{"protocol/recovery/conflict.go", "agreeingCount > ", "agreeingCount >= "}},
 		testPackage:     "protocol/recovery",

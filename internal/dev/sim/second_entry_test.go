@@ -3,6 +3,7 @@
 package sim
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 	"time"
@@ -116,17 +117,7 @@ func TestLeadersWithTheEntriesOfAnImageNeedNoOperator(t *testing.T) {
 
 // Neither version was committed, but after a restart no holder knows that it has not cleared its own.
 func TestRestartedHoldersOfTwoVersionsNeedNoOperator(t *testing.T) {
-	t.Run("reboots with max_unconfirmed_outage", func(t *testing.T) { restartHoldersOfTwoVersions(t, false, (*machine).bootMachine) })
-	t.Run("crashes with the default settings", func(t *testing.T) {
-		restartHoldersOfTwoVersions(t, true, func(m *machine) {
-			m.killProcess()
-			m.startProcess()
-		})
-	})
-}
-
-func restartHoldersOfTwoVersions(t *testing.T, mayRestoreSnapshots bool, restart func(*machine)) {
-	options := Options{Seed: 1, MayFreeze: true, RetainLog: true, MayRestoreSnapshots: mayRestoreSnapshots}
+	options := Options{Seed: 1, MayFreeze: true, RetainLog: true, MayRestoreSnapshots: true}
 	s, resume := takeExactImage(t, options, scenario.getLeader)
 	leaderName := s.getLeader().name
 	appendOnlyAt := func(holderName string) {
@@ -142,11 +133,61 @@ func restartHoldersOfTwoVersions(t *testing.T, mayRestoreSnapshots bool, restart
 	appendOnlyAt("a1")
 	s.network.intercept = nil
 	for _, m := range s.machines {
-		restart(m)
+		m.killProcess()
+		m.startProcess()
 	}
 	s.requireReady(s.machines...)
 	s.runFor(failoverTimeout)
 	s.verifyService(s.machines)
+}
+
+// The restored snapshot looks like a rebooted machine, so its disk must not count against the only copy of the revoke.
+func TestColdStartKeepsTheOnlyCopyOfARevoke(t *testing.T) {
+	var target *pb.Grant
+	var leaderName string
+	options := Options{Seed: 1, MayFreeze: true, RetainLog: true}
+	s, resumeLeader := takeExactImage(t, options, func(s scenario) *machine {
+		target = s.requireGrant(s.machines[0], time.Hour)
+		s.connectOnly(survivorNames)
+		s.runFor(failoverTimeout)
+		leaderName = s.getMachine("c1").getStatus().Leader
+		return s.getMachine(leaderName)
+	})
+	followers := s.getOthers(s.getMachines("a1", "a2", leaderName)...)
+	rolledBack, holder := followers[0], followers[1]
+	saved := rolledBack.takeSnapshot()
+	// The followers store the revoke, but receive no later entry.
+	request, hasRevoke := newRevokeWrite(s.newOperationID(), target.GrantId), map[string]bool{}
+	s.network.intercept = func(path link, envelope *wire.Envelope) bool {
+		message := &raftpb.Message{}
+		if proto.Unmarshal(envelope.GetRaft(), message) != nil || len(message.Entries) == 0 {
+			return false
+		}
+		isLater := hasRevoke[path.to]
+		hasRevoke[path.to] = isLater || bytes.Contains(envelope.GetRaft(), []byte(request.GetRevoke().OperationId))
+		return isLater
+	}
+	s.requireWrite(s.getMachine(leaderName), request)
+	s.connectOnly()
+	s.runFor(drainDuration)
+	holder.bootMachine()
+	rolledBack.restoreSnapshot(saved, true)
+	resumeLeader(true)
+	for range 3 {
+		s.sendRevocations(leaderName)
+	}
+	s.runFor(time.Second)
+	restartReplicas(s.getMachines(leaderName))
+	s.network.intercept = nil
+	s.network.healPartitions()
+	for _, m := range s.machines {
+		m.repairImageClocks()
+		m.bootMachine()
+	}
+	s.runFor(recoveryTimeout)
+	if s.checkAndWait(s.machines[0], productionQuery, modeQuorum).Decision.Reason == pb.Reason_ALLOWED {
+		t.Error("a1 allows the grant whose revoke was acknowledged")
+	}
 }
 
 func isAppend(envelope *wire.Envelope) bool {

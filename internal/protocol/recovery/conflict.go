@@ -103,7 +103,8 @@ func (c comparison) canDiscardTail(offer, conflicting *wire.Offer) bool {
 }
 
 // excludesOtherVersions reports whether too many disks agree with the log of offer for a quorum to have held a conflicting entry.
-// Only verified disks count. One of those can be the memory image that caused the conflict, and may have forgotten that entry.
+// Only disks that their marks prove count, because a recent disk can be a restored snapshot.
+// One of those can be the memory image that caused the conflict, and may have forgotten that entry.
 func (c comparison) excludesOtherVersions(offer *wire.Offer) bool {
 	if !c.isComplete() {
 		return false
@@ -111,7 +112,8 @@ func (c comparison) excludesOtherVersions(offer *wire.Offer) bool {
 	offers, agreeingCount := c.listOffers(), 0
 	unverified := listUnverifiedDisks(offers)
 	for position, other := range offers {
-		if !slices.Contains(unverified, position) && slices.Contains(offer.ContainedHashes, other.LastEntry.GetHash()) {
+		isProved := other.GetEvidence().GetProved() && !slices.Contains(unverified, position)
+		if isProved && slices.Contains(offer.ContainedHashes, other.LastEntry.GetHash()) {
 			agreeingCount++
 		}
 	}
