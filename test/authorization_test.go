@@ -205,7 +205,7 @@ func (f *authorizationFixture) listCases() []authorizationCase {
 		{"ConfirmDisks", &pb.ConfirmDisksRequest{}, authenticated},
 		{"AcceptDataLoss", &pb.AcceptDataLossRequest{}, authenticated},
 		{"AcceptGrants", &pb.AcceptGrantsRequest{}, admins},
-		{"AcceptTime", &pb.AcceptTimeRequest{Time: timestamppb.Now()}, admins},
+		{"AcceptTime", newAcceptTimeRequest(), admins},
 		{"CreateBackup", &pb.CreateBackupRequest{}, admins},
 		{"ReadLogSegment", &pb.ReadLogSegmentRequest{}, admins},
 		{"ReadAuditSegment", &pb.ReadAuditSegmentRequest{}, admins},
@@ -435,4 +435,9 @@ func TestEveryCallAgainstEveryRole(t *testing.T) {
 			}
 		}
 	}
+}
+
+func newAcceptTimeRequest() *pb.AcceptTimeRequest {
+	now := &pb.Interval{Earliest: timestamppb.Now(), Latest: timestamppb.Now()}
+	return &pb.AcceptTimeRequest{Time: now.Latest, WitnessInterval: now, ReferenceInterval: now}
 }

@@ -2054,7 +2054,8 @@ type TrustRecord_Authority struct {
 	// The SHA-256 of the authority's DER SubjectPublicKeyInfo.
 	KeyFingerprint []byte                      `protobuf:"bytes,1,opt,name=key_fingerprint,json=keyFingerprint,proto3" json:"key_fingerprint,omitempty"`
 	State          TrustRecord_Authority_State `protobuf:"varint,2,opt,name=state,proto3,enum=grantd.v1.TrustRecord_Authority_State" json:"state,omitempty"`
-	// The voters whose CA files have the authority, and those that have removed it while it is TRUSTED.
+	// The voters whose CA files have the authority, and those that have removed it. While it is REMOVED,
+	// removed_by has the voters whose files have lacked it since, and listed_by those of them that have added it again.
 	ListedBy      []string `protobuf:"bytes,3,rep,name=listed_by,json=listedBy,proto3" json:"listed_by,omitempty"`
 	RemovedBy     []string `protobuf:"bytes,4,rep,name=removed_by,json=removedBy,proto3" json:"removed_by,omitempty"`
 	unknownFields protoimpl.UnknownFields

@@ -68,6 +68,7 @@ func setVoterAuthorities(next *pb.TrustRecord, voter string, keyFingerprints [][
 
 // countVote changes the state of authority once a majority of voters agrees. It then discards the opposing votes,
 // because a voter that was down must not later form a majority with restored ones by a vote from before the change.
+// For the same reason, a voter counts toward trusting a removed authority again only after its file has lacked that authority.
 func countVote(authority *pb.TrustRecord_Authority, voters []string, voter string, isListed bool) {
 	wasListed := slices.Contains(authority.ListedBy, voter) || slices.Contains(authority.RemovedBy, voter)
 	// setVote also drops the names of another cluster, from whose backup this one was restored.
@@ -80,16 +81,22 @@ func countVote(authority *pb.TrustRecord_Authority, voters []string, voter strin
 		})
 	}
 	majority := len(voters)/2 + 1
-	authority.ListedBy = setVote(authority.ListedBy, isListed)
 	if authority.State == pb.TrustRecord_Authority_REMOVED {
+		if authority.RemovedBy = setVote(authority.RemovedBy, wasListed || !isListed); len(authority.RemovedBy) < majority {
+			// Another cluster removed the authority, so none of these voters has a file from before that.
+			authority.RemovedBy = slices.Clone(voters)
+		}
+		authority.ListedBy = setVote(authority.ListedBy, isListed && slices.Contains(authority.RemovedBy, voter))
 		if len(authority.ListedBy) >= majority {
-			authority.State = pb.TrustRecord_Authority_TRUSTED
+			authority.State, authority.RemovedBy = pb.TrustRecord_Authority_TRUSTED, nil
 		}
 		return
 	}
+	authority.ListedBy = setVote(authority.ListedBy, isListed)
 	authority.RemovedBy = setVote(authority.RemovedBy, wasListed && !isListed)
 	if len(authority.RemovedBy) >= majority || len(authority.ListedBy) == 0 {
-		authority.State, authority.ListedBy, authority.RemovedBy = pb.TrustRecord_Authority_REMOVED, nil, nil
+		authority.RemovedBy = slices.DeleteFunc(slices.Clone(voters), func(name string) bool { return slices.Contains(authority.ListedBy, name) })
+		authority.State, authority.ListedBy = pb.TrustRecord_Authority_REMOVED, nil
 	}
 }
 

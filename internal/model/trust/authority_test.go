@@ -31,6 +31,7 @@ func TestStateOfAnAuthorityFollowsTheMajorityOfVoters(t *testing.T) {
 		"two voters are restored to before its addition": {5, "+1 +2 +3 -1 -2", trusted},
 		"two voters are restored to before its removal":  {5, "+1 +2 +3 +4 +5 -1 -2 -3 -4 -5 +1 +2 +r", removed},
 		"two voters were down during its removal":        {5, "+1 +2 +3 +4 +5 -1 -2 -3 +1", removed},
+		"one voter is restored during its removal":       {5, "+1 +2 +3 +4 +5 -1 -2 -3 +4 +5 +1", removed},
 		"a majority adds it again":                       {5, "+1 +2 +3 -1 -2 -3 +3 +4 +5", trusted},
 		"three of six voters remove it":                  {6, "+1 +2 +3 +4 +5 +6 -1 -2 -3", trusted},
 		"three of six voters add it again":               {6, "+1 +2 +3 +4 +5 +6 -1 -2 -3 -4 +1 +2 +3", removed},
