@@ -10,6 +10,7 @@ An independent model tester of the promises found it in a history.
 - **Failed attempt.** A first version repeated every call until one had been fast, and none afterwards. An independent model tester of the fix showed two regressions.
   It denied a grant that was renewed during a stalled response. At a round trip of 310 ms, five expiries a second made the whole batch time out.
 - **Cost.** Up to three more rounds after stalls.
-- **Remains.** If every call stalls, a denial is early by up to the fastest one's duration: the client cannot tell that from a slow link. A stall in the fourth round can hide a renewal.
+- **Third fix.** If every call stalled, a denial was still early by the fastest one's duration. The client now denies by its own clock only if the result was at most 500 ms old at its receipt,
+  and had at most 1 s of validity left. Otherwise it asks again, and fails with a retryable error at its timeout. A denial can thus be early by 500 ms, the default of `max_clock_uncertainty`.
 - **Test.** `TestBatchCheckAllowsAfterSlowExplains`, `TestBatchCheckAllowsIfOnlyItsFirstCallIsFast`, `TestStalledCallOfABatchUsesTheClockOfAFasterOne`, `TestBatchCheckFindsARenewalDuringAStalledResponse`,
-  `TestBatchCheckEndsIfAnAllowExpiresDuringEachSlowCall`, and `TestKnownIssueBatchCheckDeniesIfEveryCallStalls` for what remains.
+  `TestBatchCheckEndsIfAnAllowExpiresDuringEachSlowCall`, and `TestBatchCheckFailsRetryablyIfEveryCallStalls`.
