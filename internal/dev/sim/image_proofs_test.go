@@ -160,6 +160,12 @@ func TestResumableParentGrantsNoSublease(t *testing.T) {
 // drawLinkFaults cuts, delays or repairs each direction of each link of the image's machine. A delay lasts until the resume.
 func (r *imageRun) drawLinkFaults(mayDelay bool) {
 	r.network.healPartitions()
+	if r.drawChance(0.3) {
+		// Independent draws rarely leave the machine replicating while most voters miss its reports.
+		r.network.blockTraffic(r.getMachines(r.imageName), slices.DeleteFunc(r.listPeers(), (*machine).isLeader))
+		r.recordEvent("fault: only the leader hears", r.imageName)
+		return
+	}
 	for _, isInbound := range []bool{false, true} {
 		faultShare, isDelay := drawElement(r.cluster, []float64{0, 0.3, 0.7, 1}), mayDelay && r.drawChance(0.5)
 		for _, peer := range r.listPeers() {
