@@ -44,4 +44,11 @@ have sent each agent a useless snapshot, and told the operator nothing.
 
 The image seeds drained the network before each resume, split it only into triples, and ran no agent beside an exact image. `TestImageLinkSeeds` cuts or delays each direction of each link.
 
-SURVEY
+| Removed fix | Of 60 seeds: failed | With a wrong allow |
+|---|---|---|
+| None | 0 | 0 |
+| The round barrier | 7 | 3 |
+| The nonce | 8 | 6 |
+| The refusal of subleases | 6 | 4 |
+
+With independent draws for each link, 100 seeds missed the first bug. The test now also draws a state in which only the leader hears the machine.
