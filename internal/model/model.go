@@ -32,15 +32,8 @@ type Record struct {
 	// Parent is zero for a root grant and for a membership.
 	ID, Parent ID
 	// Subject is a subject, or the key of a group.
-	Subject, Resource string
-	// HasWildcards makes each "*" segment of Resource match any one segment.
-	HasWildcards bool
-	// Actions and ActionSets have at most MaxActions elements together. Only a record without a
-	// Parent has ActionSets, and its descendants allow an action only while it does.
-	Actions, ActionSets []string
-	// A delegation with RequestedActionSets, and its descendants, allow only the Actions
-	// that are in RequestedActions, or have been in one of those sets since its creation.
-	RequestedActions, RequestedActionSets []string
+	Subject string
+	Permission
 	// MemberOf, if set, makes this a membership of Subject in that group, without a resource or actions.
 	MemberOf string
 	// Path lists the memberships through which a group's grant was delegated. Revoking one revokes this grant.

@@ -74,8 +74,12 @@ func TestDamageToTheIndexEndsWithTheProcess(t *testing.T) {
 			f := newIndexFixture(t, volume)
 			machine := f.disk.GetMachine()
 			machine.GetIndex().Add(model.Record{
-				ID: model.NewID(machine.GetSummary().Index, 100, [16]byte{1}), Subject: query.Subject, Resource: query.Resource,
-				Actions: []string{query.Action}, ExpiresAt: model.MaxTime,
+				ID: model.NewID(machine.GetSummary().Index, 100, [16]byte{1}), Subject: query.Subject,
+				ExpiresAt: model.MaxTime,
+				Permission: model.Permission{
+					Resource: query.Resource,
+					Actions:  []string{query.Action},
+				},
 			})
 			testutil.RequireEqual(t, "reason with the damage", decideAtFloor(machine, query).Reason, pb.Reason_ALLOWED)
 			if isGraceful {

@@ -64,7 +64,8 @@ func encodeSnapshot(now model.Time) (changes changeList) {
 	addGrant := func(resource string, notBefore, expiresAt model.Time) model.ID {
 		query, id := NewQuery(resource), model.NewID(1, len(changes), [16]byte{})
 		recorder.Add(model.Record{
-			ID: id, Subject: query.Subject, Resource: resource, Actions: []string{query.Action}, NotBefore: notBefore, ExpiresAt: expiresAt,
+			ID: id, Subject: query.Subject, NotBefore: notBefore, ExpiresAt: expiresAt,
+			Permission: model.Permission{Resource: resource, Actions: []string{query.Action}},
 		})
 		return id
 	}

@@ -39,8 +39,8 @@ var groupMutants = []mutant{
 	{
 		name: "an elevation outlives the membership that it came through",
 		edits: []edit{
-			{"state/entity/grant.go", "func (g Grant) ToRecord() model.Record {", "func (g Grant) ToRecord() model.Record {\n" +
-				"if len(g.RequestKey) > 0 { defer func(keys [][]byte) { g.PathKeys = keys }(g.PathKeys); g.PathKeys = nil }"},
+			{"state/entity/grant_record.go", "reasonTag, requestKeyTag,", "reasonTag,"},
+			{"state/entity/grant_record.go", "case pathKeyTag:", "case requestKeyTag: defer func() { record.Path = nil }()\ncase pathKeyTag:"},
 		},
 		scenario:        "TestEveryGrantOfABundleEnds",
 		expectedFailure: "no valid path leads to the named grant",

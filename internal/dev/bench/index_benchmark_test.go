@@ -49,8 +49,10 @@ func (w *indexedWorkload) addGrants(grantCount int, random *rand.Rand) {
 		grant, delegation := write.GetGrant(), write.GetDelegate()
 		record := model.Record{
 			Parent: ids[w.grants[n].parent.Load()], Subject: w.getSubject(n),
-			Resource: grant.GetResource() + delegation.GetResource(), HasWildcards: w.hasWildcard(n),
-			Actions: append(grant.GetActions(), delegation.GetActions()...), ActionSets: grant.GetActionSets(),
+			Permission: model.Permission{
+				Resource: grant.GetResource() + delegation.GetResource(), HasWildcards: w.hasWildcard(n),
+				Actions: append(grant.GetActions(), delegation.GetActions()...), ActionSets: grant.GetActionSets(),
+			},
 		}
 		if _, group := w.getGrantee(n); group != "" {
 			record.Subject = model.GetGroupKey(group)

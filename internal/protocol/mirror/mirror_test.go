@@ -36,8 +36,12 @@ func newMirror(t testing.TB, grantCount int, readClocks func() clock.Reading) *M
 	for number := range grantCount {
 		query := newQuery(number)
 		recorder.Add(model.Record{
-			ID: model.NewID(uint64(1+number/100), number%100, [16]byte{}), Subject: query.Subject, Resource: query.Resource,
-			Actions: []string{query.Action}, ExpiresAt: model.Time(time.Hour),
+			ID: model.NewID(uint64(1+number/100), number%100, [16]byte{}), Subject: query.Subject,
+			ExpiresAt: model.Time(time.Hour),
+			Permission: model.Permission{
+				Resource: query.Resource,
+				Actions:  []string{query.Action},
+			},
 		})
 	}
 	return loadMirror(t, changes, readClocks)
@@ -95,7 +99,7 @@ func TestQueriesOfOneCallShareABudget(t *testing.T) {
 		name := strconv.Itoa(number)
 		for position, record := range []model.Record{
 			{Subject: expensive.Subject, MemberOf: "team" + name},
-			{Subject: model.GetGroupKey("holder" + name), Resource: expensive.Resource, Actions: []string{expensive.Action}},
+			{Subject: model.GetGroupKey("holder" + name), Permission: model.Permission{Resource: expensive.Resource, Actions: []string{expensive.Action}}},
 		} {
 			record.ID, record.ExpiresAt = model.NewID(uint64(1+number), position, [16]byte{}), model.Time(time.Hour)
 			recorder.Add(record)

@@ -75,28 +75,6 @@ func (g Grant) FillChange(change *pb.Change, kind pb.Change_Kind) *pb.Change {
 	return change
 }
 
-// ToRecord returns the form of g for the check index.
-func (g Grant) ToRecord() model.Record {
-	return model.Record{
-		ID:           g.ID,
-		Parent:       ParseOptionalID(g.ParentKey),
-		Subject:      g.Subject,
-		Resource:     g.Resource,
-		Actions:      g.Actions,
-		NotBefore:    g.GetValidity().NotBefore,
-		ExpiresAt:    g.GetValidity().ExpiresAt,
-		RevokedIndex: g.RevokedIndex,
-		RenewedIndex: g.RenewedIndex,
-		HasWildcards: g.HasWildcards,
-		ActionSets:   g.ActionSets,
-		MemberOf:     g.MemberOf,
-		Path:         g.GetPath(),
-
-		RequestedActions:    g.RequestedActions,
-		RequestedActionSets: g.RequestedActionSets,
-	}
-}
-
 // ToProto takes the index that revoked the grant, its subject or an ancestor.
 func (g Grant) ToProto(revokedIndex uint64) *pb.Grant {
 	entitlementID, requestID := g.getOrigin()

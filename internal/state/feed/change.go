@@ -33,7 +33,8 @@ func ApplyChange(target *index.Index, encoded []byte) error {
 	if err := change.UnmarshalVT(encoded); err != nil {
 		return fmt.Errorf("decode a change: %w", err)
 	}
-	if change.Kind == nil {
+	// An unknown field of a record could restrict the grant, so ignoring it could give a wrong allow.
+	if change.Kind == nil || len(change.GetAdd().ProtoReflect().GetUnknown()) > 0 {
 		return ErrUnknownChange
 	}
 	applyDecoded(target, &change)
@@ -89,10 +90,12 @@ func encodeRecord(record *model.Record) *wire.IndexRecord {
 func decodeRecord(encoded *wire.IndexRecord) model.Record {
 	record := model.Record{
 		ID: decodeID(encoded.Id), Parent: decodeID(encoded.ParentId), Subject: encoded.Subject, MemberOf: encoded.MemberOf,
-		Resource: encoded.Resource, HasWildcards: encoded.HasWildcards, Actions: encoded.Actions, ActionSets: encoded.ActionSets,
 		NotBefore: model.Time(encoded.NotBeforeUnixNanos), ExpiresAt: model.Time(encoded.ExpiresAtUnixNanos),
 		RevokedIndex: encoded.RevokedIndex, RenewedIndex: encoded.RenewedIndex,
-		RequestedActions: encoded.RequestedActions, RequestedActionSets: encoded.RequestedActionSets,
+		Permission: model.Permission{
+			Resource: encoded.Resource, HasWildcards: encoded.HasWildcards, Actions: encoded.Actions, ActionSets: encoded.ActionSets,
+			RequestedActions: encoded.RequestedActions, RequestedActionSets: encoded.RequestedActionSets,
+		},
 	}
 	for _, key := range encoded.Path {
 		record.Path = append(record.Path, decodeID(key))

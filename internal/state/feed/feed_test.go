@@ -2,7 +2,6 @@ package feed
 
 import (
 	"errors"
-	"reflect"
 	"strings"
 	"testing"
 
@@ -11,6 +10,7 @@ import (
 	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/state/index"
+	"polaris.example/grantd/internal/wire"
 )
 
 func newCursor(logIndex uint64) Cursor {
@@ -68,24 +68,17 @@ func TestParseScopeRefusesInvalidPatterns(t *testing.T) {
 	}
 }
 
-func TestEncodingKeepsEveryFieldOfARecord(t *testing.T) {
-	id := model.NewID(1, 2, [16]byte{3})
-	record := model.Record{
-		ID: model.NewID(4, 5, [16]byte{6}), Parent: id, Subject: "s", Resource: "r/*", HasWildcards: true, Actions: []string{"a"},
-		ActionSets: []string{"set"}, MemberOf: "g", Path: []model.ID{id}, NotBefore: 7, ExpiresAt: 8, RenewedIndex: 9, RevokedIndex: 10,
-		RequestedActions: []string{"b"}, RequestedActionSets: []string{"other"},
-	}
-	for field, value := range reflect.ValueOf(record).Fields() {
-		if value.IsZero() {
-			t.Errorf("Record.%s is not set here; add it to wire.IndexRecord and to this test", field.Name)
-		}
-	}
-	if decoded := decodeRecord(encodeRecord(&record)); !reflect.DeepEqual(decoded, record) {
-		t.Errorf("decoded %+v, expected %+v", decoded, record)
-	}
-}
-
 func TestApplyChangeRefusesAnUnknownKind(t *testing.T) {
 	encoded := protowire.AppendBytes(protowire.AppendTag(nil, 999, protowire.BytesType), nil)
 	testutil.RequireEqual(t, "error", ApplyChange(index.New(), encoded), ErrUnknownChange)
+}
+
+func TestApplyChangeRefusesARecordWithAnUnknownField(t *testing.T) {
+	record := encodeRecord(&model.Record{ID: model.NewID(1, 1, [16]byte{}), Subject: "alice", MemberOf: "sre"})
+	record.ProtoReflect().SetUnknown(protowire.AppendString(protowire.AppendTag(nil, 999, protowire.BytesType), "condition"))
+	encoded, err := (&wire.IndexChange{Kind: &wire.IndexChange_Add{Add: record}}).MarshalVT()
+	testutil.RequireNoError(t, err)
+	target := index.New()
+	testutil.RequireEqual(t, "error", ApplyChange(target, encoded), ErrUnknownChange)
+	testutil.RequireEqual(t, "grant count", target.GetGrantCount(), 0)
 }

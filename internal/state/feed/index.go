@@ -2,6 +2,7 @@ package feed
 
 import (
 	"slices"
+	"strings"
 
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/state/index"
@@ -31,7 +32,12 @@ type Index struct {
 type changeList []Change
 
 func (*changeList) NeedsChange(model.Pattern) bool { return true }
-func (l *changeList) AddChange(change Change)      { *l = append(*l, change) }
+
+// AddChange copies change.Resource, whose text may refer to a buffer of the caller.
+func (l *changeList) AddChange(change Change) {
+	change.Resource.Text = strings.Clone(change.Resource.Text)
+	*l = append(*l, change)
+}
 
 // NewIndex returns the recording form of target, which holds the state at the end of log.
 func NewIndex(target *index.Index, log *Log) *Index {

@@ -25,7 +25,7 @@ func NewRecorder(sink Sink) *Recorder { return &Recorder{sink: sink} }
 
 // Add records index.Index.Add. Memberships and the roots of entitlements have no resource, so all scopes get them.
 func (r *Recorder) Add(record model.Record) {
-	if resource := (model.Pattern{Text: record.Resource, HasWildcards: record.HasWildcards}); r.sink.NeedsChange(resource) {
+	if resource := record.GetPattern(); r.sink.NeedsChange(resource) {
 		r.recordChange(resource, &wire.IndexChange{Kind: &wire.IndexChange_Add{Add: encodeRecord(&record)}})
 	}
 }

@@ -29,8 +29,12 @@ func getTypicalRecord(n int) (model.Record, model.Query) {
 		Resource: fmt.Sprintf("org/%03d/project/%04d/object/%08d", hash>>20%1000, hash>>30%10_000, n),
 	}
 	record := model.Record{
-		ID: newTestID(uint64(n+1), 0), Subject: query.Subject, Resource: query.Resource,
-		Actions: []string{"read", "write"}[:1+n%2], NotBefore: startTime, ExpiresAt: startTime.Add(24 * time.Hour),
+		ID: newTestID(uint64(n+1), 0), Subject: query.Subject,
+		NotBefore: startTime, ExpiresAt: startTime.Add(24 * time.Hour),
+		Permission: model.Permission{
+			Resource: query.Resource,
+			Actions:  []string{"read", "write"}[:1+n%2],
+		},
 	}
 	if hash>>50%4 == 0 {
 		record.Resource += "/**"
@@ -284,7 +288,7 @@ func BenchmarkShortWindows(b *testing.B) {
 
 // BenchmarkAddToLongChains times the addition of a grant of 64 actions to chains of 100,000 and more.
 func BenchmarkAddToLongChains(b *testing.B) {
-	x, record := New(), model.Record{Subject: "service:windows", Resource: "key", ExpiresAt: startTime}
+	x, record := New(), model.Record{Subject: "service:windows", ExpiresAt: startTime, Permission: model.Permission{Resource: "key"}}
 	for position := range model.MaxActions {
 		record.Actions = append(record.Actions, fmt.Sprintf("call%02d", position))
 	}

@@ -72,7 +72,12 @@ func (s *expensiveState) leaveGroup(member, group string) {
 
 func (s *expensiveState) grantToGroup(group int, pattern string) (id model.ID) {
 	s.runWrite("a grant", func(*reader) {
-		id = s.addRecord(model.Record{Subject: s.getKey(group), Resource: s.prefix + pattern, HasWildcards: true, ActionSets: []string{"viewer"}})
+		id = s.addRecord(
+			model.Record{
+				Subject:    s.getKey(group),
+				Permission: model.Permission{Resource: s.prefix + pattern, HasWildcards: true, ActionSets: []string{"viewer"}},
+			},
+		)
 	})
 	return id
 }

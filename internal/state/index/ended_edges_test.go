@@ -20,11 +20,19 @@ func TestDenialDependsOnTheEndedMembershipsThatItSkips(t *testing.T) {
 		return record.ID
 	}
 	// This grant outranks every ended path, so no later pass visits the skipped memberships.
-	addRecord(model.Record{Subject: query.Subject, Actions: []string{query.Action}, Resource: query.Resource, NotBefore: startTime.Add(1)})
+	addRecord(
+		model.Record{
+			Subject:    query.Subject,
+			NotBefore:  startTime.Add(1),
+			Permission: model.Permission{Actions: []string{query.Action}, Resource: query.Resource},
+		},
+	)
 	var memberships []model.ID
 	for number := range minSkippingEdgeCount {
 		group := fmt.Sprint("team", number)
-		addRecord(model.Record{Subject: model.GetGroupKey(group), Actions: []string{query.Action}, Resource: query.Resource})
+		addRecord(
+			model.Record{Subject: model.GetGroupKey(group), Permission: model.Permission{Actions: []string{query.Action}, Resource: query.Resource}},
+		)
 		memberships = append(memberships, addRecord(model.Record{Subject: query.Subject, MemberOf: group}))
 	}
 	for _, id := range memberships {
@@ -48,8 +56,9 @@ func TestSearchForAContinuationKeepsTheCacheOfEndedEdges(t *testing.T) {
 	for number := range minSkippingEdgeCount {
 		group := fmt.Sprint("team", number)
 		x.Add(model.Record{
-			ID: newTestID(1, 2*number), Subject: model.GetGroupKey(group), Actions: []string{query.Action}, Resource: query.Resource,
-			ExpiresAt: expiresAt.Add(time.Hour),
+			ID: newTestID(1, 2*number), Subject: model.GetGroupKey(group),
+			ExpiresAt:  expiresAt.Add(time.Hour),
+			Permission: model.Permission{Actions: []string{query.Action}, Resource: query.Resource},
 		})
 		membership := model.Record{ID: newTestID(1, 2*number+1), Subject: query.Subject, MemberOf: group, ExpiresAt: startTime}
 		if number == minSkippingEdgeCount-1 {

@@ -214,7 +214,8 @@ func TestChangedIndexIgnoresUnrelatedGroupsAndActions(t *testing.T) {
 	writeUnrelated()
 	f.expectDecision(t, query, pb.Reason_NO_GRANT, model.ID{}, 0)
 	grant := f.addRecord(model.Record{
-		Subject: model.GetGroupKey("engineering"), Resource: "pods/*/logs", HasWildcards: true, ActionSets: []string{"viewer"},
+		Subject:    model.GetGroupKey("engineering"),
+		Permission: model.Permission{Resource: "pods/*/logs", HasWildcards: true, ActionSets: []string{"viewer"}},
 	})
 	f.addSubgroup("sre", "engineering")
 	membership := f.addMember("alice", "sre")
@@ -270,9 +271,11 @@ func TestGroupGrantIsFoundAmongMorePatternsThanAreProbed(t *testing.T) {
 			Subject: model.GetGroupKey(
 				fmt.Sprint(depth),
 			),
-			Resource:     path + []string{"/**", "/*/**"}[depth%2],
-			HasWildcards: true,
-			Actions:      []string{"read"},
+			Permission: model.Permission{
+				Resource:     path + []string{"/**", "/*/**"}[depth%2],
+				HasWildcards: true,
+				Actions:      []string{"read"},
+			},
 		}))
 	}
 	for position, grant := range grants {
@@ -287,7 +290,14 @@ func TestRemovalInAnyOrderKeepsDescendantsRevoked(t *testing.T) {
 	for range 300 { // More than a storedGrant.useCount holds.
 		children = append(
 			children,
-			f.addRecord(model.Record{Parent: parent, Path: []model.ID{membership}, Subject: "bob", Resource: "a", Actions: []string{"read"}}),
+			f.addRecord(
+				model.Record{
+					Parent:     parent,
+					Path:       []model.ID{membership},
+					Subject:    "bob",
+					Permission: model.Permission{Resource: "a", Actions: []string{"read"}},
+				},
+			),
 		)
 	}
 	f.revokeGrant(membership)

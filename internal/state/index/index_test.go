@@ -146,8 +146,9 @@ func (f *fixture) addGrant(parent model.ID, query model.Query, lifetime time.Dur
 	f.index++
 	id := newTestID(f.index, 0)
 	f.Add(model.Record{
-		ID: id, Parent: parent, Subject: query.Subject, Resource: query.Resource, Actions: []string{query.Action},
+		ID: id, Parent: parent, Subject: query.Subject,
 		NotBefore: f.now, ExpiresAt: f.now.Add(lifetime),
+		Permission: model.Permission{Resource: query.Resource, Actions: []string{query.Action}},
 	})
 	return id
 }
@@ -191,7 +192,7 @@ func TestGrantAtEveryLimit(t *testing.T) {
 	f := newFixture()
 	record := model.Record{
 		ID: newTestID(1, 0), Subject: strings.Repeat("s", model.MaxSubjectBytes), NotBefore: f.now, ExpiresAt: f.now.Add(time.Hour),
-		Resource: strings.Repeat("/"+strings.Repeat("r", 31), model.MaxResourceSegments)[1:] + "r",
+		Permission: model.Permission{Resource: strings.Repeat("/"+strings.Repeat("r", 31), model.MaxResourceSegments)[1:] + "r"},
 	}
 	for position := range model.MaxActions {
 		record.Actions = append(record.Actions, fmt.Sprintf("%0*d", model.MaxActionBytes, position))

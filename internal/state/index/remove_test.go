@@ -15,7 +15,14 @@ func TestNewGrantsReuseTheMemoryOfRemovedOnes(t *testing.T) {
 		getID := func(position int) model.ID { return model.NewID(2*round+1, position+1, [16]byte{}) }
 		for position := range grantCount {
 			name := fmt.Sprintf("%060d-%060d", round, position)
-			x.Add(model.Record{ID: getID(position), Subject: "s" + name, Resource: name, Actions: []string{name}, ExpiresAt: 1 << 60})
+			x.Add(
+				model.Record{
+					ID:         getID(position),
+					Subject:    "s" + name,
+					ExpiresAt:  1 << 60,
+					Permission: model.Permission{Resource: name, Actions: []string{name}},
+				},
+			)
 		}
 		for position := range grantCount {
 			x.Revoke(getID(position), 2*round+2)

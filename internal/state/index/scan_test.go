@@ -41,8 +41,8 @@ func TestCachedScanHoldsOnlyAtItsOwnTimes(t *testing.T) {
 	} {
 		actions := []string{"read"}
 		x := newChain(
-			model.Record{Actions: actions, NotBefore: test.common[0], ExpiresAt: test.common[1]},
-			model.Record{Actions: actions, NotBefore: test.exception[0], ExpiresAt: test.exception[1]})
+			model.Record{NotBefore: test.common[0], ExpiresAt: test.common[1], Permission: model.Permission{Actions: actions}},
+			model.Record{NotBefore: test.exception[0], ExpiresAt: test.exception[1], Permission: model.Permission{Actions: actions}})
 		var decision model.Decision
 		for _, bounds := range [][2]model.Time{test.first, test.second} {
 			decision = x.Decide(
@@ -62,7 +62,10 @@ func TestCachedScanHoldsOnlyForItsOwnAction(t *testing.T) {
 	for position := range model.MaxActions {
 		actions = append(actions, fmt.Sprint("action", position))
 	}
-	x := newChain(model.Record{Actions: actions, ExpiresAt: 10}, model.Record{Actions: actions[model.MaxActions-1:], ExpiresAt: 99})
+	x := newChain(
+		model.Record{ExpiresAt: 10, Permission: model.Permission{Actions: actions}},
+		model.Record{ExpiresAt: 99, Permission: model.Permission{Actions: actions[model.MaxActions-1:]}},
+	)
 	for position, action := range actions {
 		decision := x.Decide(newQuery("alice", action, "a"), model.Horizon{Index: 20, Floor: 50}, model.Interval{Earliest: 50, Latest: 50})
 		if isAllowed := decision.Reason == pb.Reason_ALLOWED; isAllowed != (position == model.MaxActions-1) {
@@ -105,7 +108,7 @@ func TestLongChainUsesCachedScans(t *testing.T) {
 func TestCachedScanEndsWithRenewalOrActionSetChange(t *testing.T) {
 	f, query := newFixture(), newQuery("bob", "read", "a")
 	f.putViewerActions("read")
-	root := f.addRecord(model.Record{Subject: "alice", Resource: "a", ActionSets: []string{"viewer"}})
+	root := f.addRecord(model.Record{Subject: "alice", Permission: model.Permission{Resource: "a", ActionSets: []string{"viewer"}}})
 	var children []model.ID
 	for range 300 {
 		children = append(children, f.addGrant(root, query, time.Minute))

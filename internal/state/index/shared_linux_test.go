@@ -309,8 +309,12 @@ func TestSharedIndexGrowsBesideItsOwnReader(t *testing.T) {
 	x, query := newSharedIndex(t), newQuery("user0", "read", "a")
 	addGrant := func(number int) {
 		x.Add(model.Record{
-			ID: newTestID(uint64(1+number), 0), Subject: fmt.Sprint("user", number), Actions: []string{query.Action},
-			Resource: query.Resource, ExpiresAt: startTime.Add(time.Hour),
+			ID: newTestID(uint64(1+number), 0), Subject: fmt.Sprint("user", number),
+			ExpiresAt: startTime.Add(time.Hour),
+			Permission: model.Permission{
+				Actions:  []string{query.Action},
+				Resource: query.Resource,
+			},
 		})
 	}
 	addGrant(0)

@@ -157,11 +157,7 @@ func (s *Snapshot) FindValidGrant(id model.ID, action string) (grantee string, p
 	if grant == nil || !s.HasAction(id, action) || !s.isValid(grant) {
 		return "", pattern, false
 	}
-	pattern = model.Pattern{Text: strings.Clone(grant.getRoot()), HasWildcards: grant.hasFlag(flagWildcards)}
-	if grant.hasFlag(flagSubtree) {
-		pattern.Text = strings.TrimPrefix(pattern.Text+model.SubtreeSuffix, "/")
-	}
-	return s.copyName(grant.subject), pattern, true
+	return s.copyName(grant.subject), grant.copyPattern(), true
 }
 
 // HasAction reports whether a grant and its ancestors cover action.

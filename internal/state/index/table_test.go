@@ -45,11 +45,11 @@ func TestEqualHashIsNotAMatch(t *testing.T) {
 		t.Error("another name with the subject's hash is found")
 	}
 	for _, other := range []model.Record{
-		{Subject: "alicf", Resource: "a/*", Actions: []string{"read"}},
-		{Subject: "alice", Resource: "b/*", Actions: []string{"read"}},
-		{Subject: "alice", Resource: "a/*/**", Actions: []string{"read"}},
-		{Subject: "alice", Resource: "a/*", Actions: []string{"read"}, HasWildcards: true},
-		{Subject: "alice", Resource: "a/*", Actions: []string{"reae"}},
+		{Subject: "alicf", Permission: model.Permission{Resource: "a/*", Actions: []string{"read"}}},
+		{Subject: "alice", Permission: model.Permission{Resource: "b/*", Actions: []string{"read"}}},
+		{Subject: "alice", Permission: model.Permission{Resource: "a/*/**", Actions: []string{"read"}}},
+		{Subject: "alice", Permission: model.Permission{Resource: "a/*", Actions: []string{"read"}, HasWildcards: true}},
+		{Subject: "alice", Permission: model.Permission{Resource: "a/*", Actions: []string{"reae"}}},
 	} {
 		// The valid grant's chain is also filed under the hash of a revoked grant's.
 		id := f.addRecord(other)
@@ -107,7 +107,9 @@ func TestHasPatternAgreesWithFormatPattern(t *testing.T) {
 	for range 20_000 {
 		storedPath, storedShape := drawPath()
 		stored := model.NewPattern(storedShape.FormatPattern(storedPath))
-		id := f.addRecord(model.Record{Subject: "alice", Resource: stored.Text, HasWildcards: true, Actions: []string{"read"}})
+		id := f.addRecord(
+			model.Record{Subject: "alice", Permission: model.Permission{Resource: stored.Text, HasWildcards: true, Actions: []string{"read"}}},
+		)
 		path, shape := drawPath()
 		r, p := newFloorReader(f.Index, model.Horizon{}), probe{Query: model.Query{Resource: path}}
 		key := r.newPatternKey(p.getPath(), shape)

@@ -33,7 +33,7 @@ func (h *graphHistory) appendWideEntry() []func(*Index) {
 	for range 20 {
 		addRecord(model.Record{Subject: h.drawGrantee(60), MemberOf: pickOne(h.random, hub, drawGroup(), drawGroup(), drawGroup())})
 		grantee := model.GetGroupKey(pickOne(h.random, drawGroup(), h.drawName("top", 500)))
-		addRecord(model.Record{Subject: grantee, Resource: h.drawName("s", 50), Actions: []string{"read"}})
+		addRecord(model.Record{Subject: grantee, Permission: model.Permission{Resource: h.drawName("s", 50), Actions: []string{"read"}}})
 	}
 	for range 4 {
 		if target := h.drawLiveRecord(floor); target != nil {

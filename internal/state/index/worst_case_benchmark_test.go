@@ -35,7 +35,10 @@ func (f *fixture) addDescendants() {
 
 func (f *fixture) addViewerGrant(group int, pattern string) model.ID {
 	return f.addRecord(
-		model.Record{Subject: model.GetGroupKey(fmt.Sprint(group)), Resource: pattern, HasWildcards: true, ActionSets: []string{"viewer"}},
+		model.Record{
+			Subject:    model.GetGroupKey(fmt.Sprint(group)),
+			Permission: model.Permission{Resource: pattern, HasWildcards: true, ActionSets: []string{"viewer"}},
+		},
 	)
 }
 

@@ -1,5 +1,3 @@
 package tables
 
-const SubjectTag = subjectTag
-
 var NewGrantKey = newGrantKey

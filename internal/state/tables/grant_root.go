@@ -12,7 +12,7 @@ import (
 // AddRoot stores an entitlement's root or a group's root. Neither is listed while it is live.
 func (t *Transaction) AddRoot(root entity.Grant) {
 	t.putValue(newGrantKey(root.ID), root.StoredGrant)
-	t.index.Add(root.ToRecord())
+	t.indexRecord(root.ID)
 }
 
 // RevokeRoot ends the grants that depend on root, none of which lasts longer than longestTTL.

@@ -12,7 +12,16 @@ import (
 func (t *Transaction) AddRecord(created entity.Grant) {
 	t.putRecord(created)
 	t.recordShape(created, true)
-	t.index.Add(created.ToRecord())
+	t.indexRecord(created.ID)
+}
+
+// indexRecord adds a grant that the transaction has stored to the check index, from the bytes that a restart would load.
+func (t *Transaction) indexRecord(id model.ID) {
+	if err := entity.DecodeRecord(&t.record, id, t.uncommitted[string(newGrantKey(id))]); err != nil {
+		t.SetError(err)
+		return
+	}
+	t.index.Add(t.record)
 }
 
 // putRecord stores g with the keys that depend on its expiry.

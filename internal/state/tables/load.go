@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/state/entity"
 	"polaris.example/grantd/internal/state/feed"
 	"polaris.example/grantd/internal/state/index"
 	"polaris.example/grantd/internal/state/keyspace"
@@ -155,7 +156,7 @@ func (l loader) scanRecords(lower, upper []byte, visit func(*model.Record) bool)
 	reclaimTime := model.GetReclaimTime(l.Summary.Floor)
 	var record model.Record
 	l.scanRange(lower, upper, func(key, value []byte) bool {
-		if err := decodeGrantRecord(&record, key, value); err != nil {
+		if err := entity.DecodeRecord(&record, parseTrailingID(key), value); err != nil {
 			l.setDecodingError(key, err)
 			return false
 		}

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/model"
@@ -70,11 +72,16 @@ func TestOpenGivesTheSameDecisionsForAnySizeEstimate(t *testing.T) {
 }
 
 func TestOpenReportsAGrantThatDoesNotDecode(t *testing.T) {
-	f := statetest.NewFixture(t)
-	batch := f.Store.NewBatch()
-	batch.Set(tables.NewGrantKey(model.NewID(1, 1, [16]byte{})), []byte{byte(tables.SubjectTag), 5, 'a'})
-	testutil.RequireNoError(t, batch.Commit(false))
-	if _, err := state.Open(f.Store, state.Options{}); !errors.Is(err, kv.ErrCorrupt) {
-		t.Fatalf("Open returned %v, expected kv.ErrCorrupt", err)
+	for name, value := range map[string][]byte{
+		"truncated subject": append(protowire.AppendTag(nil, 1, protowire.BytesType), 5, 'a'),
+		"unknown field":     append(protowire.AppendTag(nil, 1000, protowire.VarintType), 1),
+	} {
+		f := statetest.NewFixture(t)
+		batch := f.Store.NewBatch()
+		batch.Set(tables.NewGrantKey(model.NewID(1, 1, [16]byte{})), value)
+		testutil.RequireNoError(t, batch.Commit(false))
+		if _, err := state.Open(f.Store, state.Options{}); !errors.Is(err, kv.ErrCorrupt) {
+			t.Fatalf("%s: Open returned %v, expected kv.ErrCorrupt", name, err)
+		}
 	}
 }

@@ -1,6 +1,9 @@
 package tables
 
-import "polaris.example/grantd/internal/base/slab"
+import (
+	"polaris.example/grantd/internal/base/slab"
+	"polaris.example/grantd/internal/model"
+)
 
 // A workspace above either limit is not reused. A full batch of typical writes needs a quarter.
 const (
@@ -18,6 +21,8 @@ type workspace struct {
 	values map[string][]byte
 	// bytes holds keys and encoded messages.
 	bytes slab.Slab[byte]
+	// record is the buffer of indexRecord.
+	record model.Record
 }
 
 func newWorkspace() *workspace { return &workspace{values: map[string][]byte{}} }

@@ -1,12 +1,12 @@
-package tables
+package entity
 
 import (
+	"fmt"
 	"unsafe"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"polaris.example/grantd/internal/model"
-	"polaris.example/grantd/internal/state/entity"
 )
 
 // The tags of the fields of wire.StoredGrant that the check index needs.
@@ -28,13 +28,33 @@ const (
 	requestedActionSetTag = 28<<3 | uint64(protowire.BytesType)
 )
 
-// decodeGrantRecord sets record to what Grant.ToRecord returns for a stored key and value.
-// Unlike the generated decoder it does not allocate: the strings refer to value,
-// and the arrays of record are reused.
-func decodeGrantRecord(record *model.Record, key, value []byte) error {
+// The tags of the other fields of wire.StoredGrant. No check depends on these fields.
+const (
+	delegationDepthTag = 7<<3 | uint64(protowire.VarintType)
+	issuerTag          = 8<<3 | uint64(protowire.BytesType)
+	reasonTag          = 9<<3 | uint64(protowire.BytesType)
+	requestKeyTag      = 11<<3 | uint64(protowire.BytesType)
+	breakGlassTag      = 12<<3 | uint64(protowire.VarintType)
+	bucketTag          = 13<<3 | uint64(protowire.VarintType)
+	renewedAtTag       = 19<<3 | uint64(protowire.Fixed64Type)
+	revocationTag      = 25<<3 | uint64(protowire.BytesType)
+	rootOfGroupTag     = 26<<3 | uint64(protowire.BytesType)
+	createdAtTag       = 29<<3 | uint64(protowire.Fixed64Type)
+	quotaBytesTag      = 30<<3 | uint64(protowire.VarintType)
+	indirectIssuerTag  = 31<<3 | uint64(protowire.BytesType)
+)
+
+// DecodeRecord sets record from value, an encoded wire.StoredGrant. It is the only conversion from the store to the check index,
+// so a write, a restart and an agent's snapshot get the same record. It refuses an unknown field, which could restrict the grant.
+//
+// Unlike the generated decoder it does not allocate: the strings refer to value, and the arrays of record are reused.
+func DecodeRecord(record *model.Record, id model.ID, value []byte) error {
 	*record = model.Record{
-		ID: parseTrailingID(key), Actions: record.Actions[:0], ActionSets: record.ActionSets[:0], Path: record.Path[:0],
-		RequestedActions: record.RequestedActions[:0], RequestedActionSets: record.RequestedActionSets[:0],
+		ID: id, Path: record.Path[:0],
+		Permission: model.Permission{
+			Actions: record.Actions[:0], ActionSets: record.ActionSets[:0],
+			RequestedActions: record.RequestedActions[:0], RequestedActionSets: record.RequestedActionSets[:0],
+		},
 	}
 	for len(value) > 0 {
 		tag, length := protowire.ConsumeVarint(value)
@@ -70,7 +90,7 @@ func decodeGrantRecord(record *model.Record, key, value []byte) error {
 		case expiresAtTag:
 			record.ExpiresAt = model.Time(number)
 		case parentKeyTag:
-			record.Parent = entity.ParseOptionalID(content)
+			record.Parent = ParseOptionalID(content)
 		case revokedIndexTag:
 			record.RevokedIndex = number
 		case actionSetTag:
@@ -84,9 +104,13 @@ func decodeGrantRecord(record *model.Record, key, value []byte) error {
 		case memberOfTag:
 			record.MemberOf = text
 		case pathKeyTag:
-			record.Path = append(record.Path, entity.ParseOptionalID(content))
+			record.Path = append(record.Path, ParseOptionalID(content))
 		case renewedIndexTag:
 			record.RenewedIndex = number
+		case delegationDepthTag, issuerTag, reasonTag, requestKeyTag, breakGlassTag, bucketTag, renewedAtTag, revocationTag,
+			rootOfGroupTag, createdAtTag, quotaBytesTag, indirectIssuerTag:
+		default:
+			return fmt.Errorf("the stored grant has the unknown field number %d with wire type %d", tag>>3, tag&7)
 		}
 	}
 	return nil
