@@ -58,10 +58,11 @@ func (s *service) checkValidityUnlessReady(caller *wire.Caller) *apierror.Error 
 }
 
 // checkLocalValidity judges the caller of a call about this replica alone, by bounds that no other voter need confirm.
-// Operators end an outage with such calls and a certificate, so only an undecided token is refused.
+// Operators end an outage with such calls and a certificate, so a replica refuses an undecided
+// credential only if it is a token, and the replica is not ready.
 func (s *service) checkLocalValidity(caller *wire.Caller) *apierror.Error {
 	failure := checkValidity(caller, s.Replica.GetTimeBounds().Interval)
-	if failure != nil && failure.IsRetryable() && caller.GetCertificateSerial() != "" {
+	if failure != nil && failure.IsRetryable() && (caller.GetCertificateSerial() != "" || s.Replica.GetReadiness() == nil) {
 		return nil
 	}
 	return failure
