@@ -67,7 +67,7 @@ var checkProcessMutants = []mutant{
 	},
 	{
 		name:            "check process without the lifetime pipe",
-		edits:           []edit{{"server/checkprocess/child.go", "append(files, options.LifetimePipe)", "files"}},
+		edits:           []edit{{"server/checkprocess/child.go", "files[lifetimePipe] = options.LifetimePipe", ""}},
 		testPackage:     "../test/faults",
 		scenario:        "TestCheckProcessEndsBeforeItsReplicaIsReportedGone",
 		expectedFailure: "has the lifetime pipe is false",

@@ -38,7 +38,9 @@ func TestRequestedRoundsGoToTheNearestQuorum(t *testing.T) {
 		t.Errorf("a check waited %v, expected at most 50ms beside round trips of 42ms", wait)
 	}
 	// Each link also has about 24 periodic rounds.
-	for path, limits := range map[link][2]int{{"c1", "b1"}: {200, 280}, {"c1", "a1"}: {20, 25}, {"a1", "a2"}: {90, 130}, {"a1", "c1"}: {20, 25}} {
+	for path, limits := range map[link][2]int{
+		{"c1", "b1"}: {200, 280}, {"c1", "a1"}: {20, 25}, {"a1", "a2"}: {90, 130}, {"a1", "c1"}: {20, 25},
+	} {
 		if count := requestCounts[path]; count < limits[0] || count > limits[1] {
 			t.Errorf("%s sent %d requests to %s, expected %d to %d", path.from, count, path.to, limits[0], limits[1])
 		}

@@ -23,7 +23,12 @@ func TestQuorumRoundDecidesAtItsBarrier(t *testing.T) {
 		mayFreeze     bool
 		expectedKind  freshness.ProofKind
 		expectedIndex uint64
-	}{{0, true, freshness.QuorumRound, 7}, {0, false, freshness.QuorumRound, 7}, {1, false, freshness.Lease, 5}, {1, true, freshness.NoProof, 0}} {
+	}{
+		{0, true, freshness.QuorumRound, 7},
+		{0, false, freshness.QuorumRound, 7},
+		{1, false, freshness.Lease, 5},
+		{1, true, freshness.NoProof, 0},
+	} {
 		view := newLeasedView()
 		view.MayFreeze = test.mayFreeze
 		proof, failure := view.getProof(&Batch{Wait: Wait{arrival: arrival{test.firstRound}}}, clock.Reading{})

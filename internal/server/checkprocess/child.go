@@ -75,7 +75,8 @@ func (h *Host) runChild(ctx context.Context, options RunOptions) error {
 		return err
 	}
 	command := options.NewCommand()
-	command.ExtraFiles = append(files, options.LifetimePipe) //nolint:gocritic // files is not used again.
+	files[lifetimePipe] = options.LifetimePipe
+	command.ExtraFiles = files
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	// The signal follows the end of the thread that starts the process.
 	runtime.LockOSThread()

@@ -42,8 +42,9 @@ const (
 	// hostCallsSocket carries the child's calls to a hostService, and childCallsSocket the replica's to a childService.
 	hostCallsSocket
 	childCallsSocket
+	// The child only keeps lifetimePipe open.
+	lifetimePipe
 	signalSocket
-	// The lifetime pipe follows these. The child only keeps it open.
 	inheritedFileCount
 
 	firstInheritedDescriptor = 3
