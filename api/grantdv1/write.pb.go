@@ -806,12 +806,14 @@ func (x *RoleRequest) GetMaxTtl() *durationpb.Duration {
 
 // SuspensionRequest suspends or reinstates a subject.
 type SuspensionRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	OperationId   string                 `protobuf:"bytes,1,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
-	Subject       string                 `protobuf:"bytes,2,opt,name=subject,proto3" json:"subject,omitempty"`
-	Reason        string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	OperationId string                 `protobuf:"bytes,1,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
+	Subject     string                 `protobuf:"bytes,2,opt,name=subject,proto3" json:"subject,omitempty"`
+	Reason      string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	// The write covers none of the person's other subjects. The replay of an audit export sets this.
+	OmitsOtherSubjects bool `protobuf:"varint,4,opt,name=omits_other_subjects,json=omitsOtherSubjects,proto3" json:"omits_other_subjects,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *SuspensionRequest) Reset() {
@@ -863,6 +865,13 @@ func (x *SuspensionRequest) GetReason() string {
 		return x.Reason
 	}
 	return ""
+}
+
+func (x *SuspensionRequest) GetOmitsOtherSubjects() bool {
+	if x != nil {
+		return x.OmitsOtherSubjects
+	}
+	return false
 }
 
 // AuditRetention bounds the audit log. Voters archive every record for max_age. The replicated state
@@ -2716,11 +2725,12 @@ const file_grantd_v1_write_proto_rawDesc = "" +
 	"\x04role\x18\x03 \x01(\tR\x04role\x12\x14\n" +
 	"\x05group\x18\x04 \x01(\tR\x05group\x12\x16\n" +
 	"\x06scopes\x18\x05 \x03(\tR\x06scopes\x122\n" +
-	"\amax_ttl\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\x06maxTtl\"h\n" +
+	"\amax_ttl\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\x06maxTtl\"\x9a\x01\n" +
 	"\x11SuspensionRequest\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"\xd4\x01\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\x120\n" +
+	"\x14omits_other_subjects\x18\x04 \x01(\bR\x12omitsOtherSubjects\"\xd4\x01\n" +
 	"\x0eAuditRetention\x122\n" +
 	"\amax_age\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\x06maxAge\x12\x1b\n" +
 	"\tmax_bytes\x18\x02 \x01(\x04R\bmaxBytes\x12C\n" +

@@ -19,6 +19,7 @@ type dataMigration struct {
 // dataMigrations run in this order.
 var dataMigrations = []dataMigration{
 	{migration.Format5, provisioning.MigrateSuspensions},
+	{migration.Format5, provisioning.MigratePeople},
 }
 
 // migrateData runs the migrations of the formats after previous, up to the cluster format.

@@ -26,12 +26,13 @@ func formatRename(userName string) string { return fmt.Sprintf(renameFormat, use
 // uncertainReturns has the requests that a provider sends alike for a returning person and for a new hire.
 var uncertainReturns = map[string][]string{
 	"same externalId":     {deactivation, activation},
-	"twice":               {deactivation, activation, deactivation, activation},
+	"renamed in between": {deactivation, formatRename("first"), formatRename("alice"), activation},
 	"new nickname":        {deactivation, activation + "," + newNickname},
 	"nickname first":      {deactivation, newNickname, activation},
 	"nickname last":       {deactivation, activation, newNickname},
 	"another letter case": {deactivation, activation + "," + formatRename("Alice")},
 	"soft deletion":       {deactivation + "," + formatRename("deleted"), activation + "," + formatRename("alice")},
+	"twice": {deactivation, activation, deactivation, activation},
 	"name regained later": {formatRename("former"), deactivation, activation, formatRename("alice")},
 }
 
@@ -49,6 +50,10 @@ func TestRightsOfAnActivatedUserWaitForAnAdmin(t *testing.T) {
 					f.runWrite("admin", `add_group_admin {group: "dba" subject: "other"}`)
 					f.expectAuthority(apierror.PermissionDenied)
 					f.runWrite("x", "%s", privilegedWrites[2])
+					if name == "twice" {
+						f.confirmAlice("RETURNING") // This decides only the second activation.
+						f.expectAuthority(apierror.PermissionDenied)
+					}
 					f.confirmAlice(identity)
 					f.expectAuthority(refusal)
 				})
@@ -85,7 +90,7 @@ func TestAnotherGeneratedIDIsANewHireWithoutAConfirmation(t *testing.T) {
 	f.patchResource(f.alice, externalIDFormat, "00ub0oNGTSWTBKOLGLNR")
 	f.expectAuthority(apierror.PermissionDenied)
 	refusal := f.tryWrite("admin", `confirm_person {subject: "user:alice" identity: RETURNING}`)
-	testutil.RequireEqual(t, "refusal of the confirmation", refusal, apierror.FailedPrecondition)
+	testutil.RequireEqual(t, "refusal of the confirmation", refusal, apierror.NotFound)
 }
 
 func TestConfirmationRestoresOnlyTheGroupsThatTheProviderHasNotTaken(t *testing.T) {

@@ -108,6 +108,9 @@ func newWriteKey(write *pb.Write) writeKey {
 	if _, operationID := writekind.GetRequest(write); operationID != nil {
 		*operationID = ""
 	}
+	if request := write.GetSuspendSubject(); request != nil {
+		request.OmitsOtherSubjects = false
+	}
 	encoded, _ := write.MarshalVT() // The generated encoder has no failing case for this message.
 	hash := sha256.Sum256(encoded)
 	return writeKey(hash[:])

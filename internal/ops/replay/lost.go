@@ -133,6 +133,7 @@ func (h *lostHistory) addEvent(event *pb.AuditEvent) {
 	h.hadSuspension.addWrite(write)
 	h.trackSuspensions(event)
 	h.trackStoredGroups(event)
+	h.trackPeople(event)
 	switch entry, added := write.GetPutDirectoryEntry().GetEntry(), write.GetAddRole(); {
 	case entry.GetKind() == pb.DirectoryEntry_USER:
 		wasInactive := h.inactiveUserIDs[entry.EntryId] || h.lastSuspensionID == getOperationID(event)

@@ -247,6 +247,7 @@ func splitIntoBatches(writes []*pb.Write) (batches [][]*pb.Write) {
 }
 
 func (r *replay) sendBatch(ctx context.Context, writes []*pb.Write) error {
+	r.limitSuspensions(writes)
 	response, err := r.cluster.BatchWrite(ctx, &pb.BatchWriteRequest{Writes: writes})
 	var absentKeys []writeKey
 	for position, result := range response.GetResults() {

@@ -55,17 +55,17 @@ func (r *Reader) ListEntitlements(caller *wire.Caller, request *pb.ListEntitleme
 }
 
 func (r *Reader) isInScope(caller *wire.Caller, candidate entity.Entitlement, scope pb.ListEntitlementsRequest_Scope) bool {
-	isIncluded := func(principals *pb.Principals) bool {
-		principals = r.view.GetPersonTable().OmitDormantSubject(principals, candidate.EntitlementId, caller.GetSubject())
-		return r.view.Groups.IsPrincipalAtFloor(principals, caller)
+	people := r.view.GetPersonTable()
+	isIncluded := func(getPrincipals func(entity.Entitlement, string) *pb.Principals) bool {
+		return r.view.Groups.IsPrincipalAtFloor(getPrincipals(candidate, caller.GetSubject()), caller)
 	}
 	switch scope {
 	case pb.ListEntitlementsRequest_REQUESTABLE:
-		return isIncluded(candidate.Requesters)
+		return isIncluded(people.GetRequesters)
 	case pb.ListEntitlementsRequest_APPROVABLE:
-		return isIncluded(candidate.Approvers)
+		return isIncluded(people.GetApprovers)
 	default:
-		return r.isAuditor(caller) || isIncluded(candidate.Requesters) || isIncluded(candidate.Approvers) ||
+		return r.isAuditor(caller) || isIncluded(people.GetRequesters) || isIncluded(people.GetApprovers) ||
 			r.coversParts(caller, candidate)
 	}
 }

@@ -23,9 +23,7 @@ func (r *Reader) ListPeople(caller *wire.Caller, request *pb.ListPeopleRequest) 
 		return nil, r.finishQuery(0, refusal)
 	}
 	addPerson := func(person *pb.Person) bool {
-		for _, dormancy := range people.ListDormancies(person) {
-			person.DormantRights = append(person.DormantRights, dormancy.Rights)
-		}
+		person.DormantRights = people.ListDormantRights(person)
 		return result.addCandidate(person, person.PersonId, !request.GetUnconfirmedOnly() || len(person.DormantRights) > 0)
 	}
 	if subject != "" {

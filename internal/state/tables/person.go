@@ -18,8 +18,10 @@ import (
 //	D n name_key     wire.StoredPersonReference
 //	D i external_id  wire.StoredPersonReference
 //	D t name_key     wire.StoredTokenIDs
-//	D d name_key     wire.StoredDormancy
-//	D u person_id    empty: the person has dormant rights
+//	D d name_key     wire.StoredDormancies
+//	D u person_id    empty: the person has an unconfirmed activation
+//	D k person_id    pb.Person: it was suspended when its last subject passed to another person
+//	D q person_id    wire.StoredPersonReference: the person is undecided
 const (
 	infixPerson             = 'o'
 	infixPersonOfSubject    = 'n'
@@ -27,6 +29,8 @@ const (
 	infixTokenIDs           = 't'
 	infixDormancy           = 'd'
 	infixUnconfirmedPerson  = 'u'
+	infixSuspendedPerson = 'k'
+	infixUndecidedPerson = 'q'
 )
 
 // MaxPersonSubjectCount bounds the subjects of one person, and so the writes that derive from its suspension.
@@ -122,17 +126,57 @@ func (t PersonTable) FindPerson(subject string) *pb.Person {
 	return person
 }
 
-// FindPersonByExternalID returns the person that the external ID of user identifies. The result has no ID if there is none.
-func (t PersonTable) FindPersonByExternalID(user *pb.DirectoryEntry) *pb.Person {
+// ListUsers returns the SCIM users that have a subject of person.
+func (t PersonTable) ListUsers(person *pb.Person) (users []*pb.DirectoryEntry) {
+	for _, subject := range person.DirectorySubjects {
+		if user := t.view.GetUserTable().GetEntry(pb.DirectoryEntry_TARGET, subject); user.Revision != 0 {
+			users = append(users, user)
+		}
+	}
+	return users
+}
+
+func (t PersonTable) findPersonID(user *pb.DirectoryEntry) string {
 	var reference wire.StoredPersonReference
 	if !t.view.getValue(newProvisioningKey(infixPersonOfExternalID, user.ExternalId), &reference) ||
 		!entity.IdentifiesOnePerson(user.ExternalId, user.Target, reference.Subject) {
-		return &pb.Person{}
+		return ""
 	}
-	return t.getPerson(reference.PersonId)
+	return reference.PersonId
 }
 
-// ScanPeople visits, in order, the stored people whose ID is above afterID: all, or only those with dormant rights.
+// FindPersonByExternalID returns the person that the external ID of user identifies. The result has no ID if there is none.
+func (t PersonTable) FindPersonByExternalID(user *pb.DirectoryEntry) *pb.Person {
+	return t.getPerson(t.findPersonID(user))
+}
+
+// IsSuspendedWithoutSubject reports whether the external ID of user identifies a person of RetainSuspension.
+func (t PersonTable) IsSuspendedWithoutSubject(user *pb.DirectoryEntry) bool {
+	return t.view.getValue(newProvisioningKey(infixSuspendedPerson, t.findPersonID(user)), &pb.Person{})
+}
+
+// IsUndecided reports whether an activation that no admin can confirm any more may separate two holders of the subjects of person.
+func (t PersonTable) IsUndecided(person *pb.Person) bool {
+	return person.PersonId != "" && t.view.getValue(newProvisioningKey(infixUndecidedPerson, person.PersonId), &wire.StoredPersonReference{})
+}
+
+// ListUsersWithSharedExternalIDs returns the users of each external ID that several have. It scans the store.
+func (t PersonTable) ListUsersWithSharedExternalIDs() (groups [][]*pb.DirectoryEntry) {
+	var externalIDs []string
+	t.view.scanPrefix(newProvisioningKey(infixSharedExternalID, ""), func(key, value []byte) bool {
+		var user pb.DirectoryEntry
+		isDecoded := t.view.decodeValue(key, value, &user)
+		externalIDs = append(externalIDs, user.ExternalId)
+		return isDecoded
+	})
+	for _, externalID := range entity.SortDistinct(externalIDs) {
+		users := t.view.GetUserTable().findEntries(pb.DirectoryEntry_EXTERNAL_ID, []string{externalID})
+		groups = append(groups, slices.DeleteFunc(users, func(user *pb.DirectoryEntry) bool { return user.Revision == 0 }))
+	}
+	return groups
+}
+
+// ScanPeople visits, in order, the stored people whose ID is above afterID: all, or only those with an unconfirmed activation.
 func (t PersonTable) ScanPeople(afterID string, isUnconfirmedOnly bool, visit func(*pb.Person) bool) {
 	prefix := newProvisioningKey(infixPerson, "")
 	if isUnconfirmedOnly {
@@ -173,7 +217,19 @@ func (w PersonWriter) PutPerson(person *pb.Person) {
 	} else {
 		w.transaction.putValue(key, person)
 	}
-	w.indexUnconfirmedPerson(person)
+	w.IndexUnconfirmedPerson(person)
+}
+
+// MarkUndecided makes IsUndecided true for person, which has an ID.
+func (w PersonWriter) MarkUndecided(person *pb.Person) {
+	w.transaction.putValue(newProvisioningKey(infixUndecidedPerson, person.PersonId), &wire.StoredPersonReference{PersonId: person.PersonId})
+}
+
+// RetainSuspension takes a person that an admin has suspended. If it has no subject left that could carry the suspension, its ID does.
+func (w PersonWriter) RetainSuspension(person *pb.Person) {
+	if len(ListPersonSubjects(person)) == 0 {
+		w.transaction.putValue(newProvisioningKey(infixSuspendedPerson, person.PersonId), person)
+	}
 }
 
 // PutExternalID lets FindPersonByExternalID find the person with personID by the external ID of user. An empty personID undoes that.

@@ -127,8 +127,9 @@ func (t GroupTable) isFormerAdministrator(subject string, group *pb.Group) bool 
 
 // isDormantAdministrator reports whether the rights of subject became dormant after it became an administrator of group.
 func (t GroupTable) isDormantAdministrator(subject string, group *pb.Group) bool {
-	dormancy, exists := t.view.GetPersonTable().FindDormancy(subject)
-	return exists && t.isAppointedBy(subject, group, dormancy.Rights.Index)
+	return slices.ContainsFunc(t.view.GetPersonTable().ListSubjectDormancies(subject), func(dormancy Dormancy) bool {
+		return t.isAppointedBy(subject, group, dormancy.LastIndex)
+	})
 }
 
 // IsListedAdministrator reports whether the administrators of group include caller.

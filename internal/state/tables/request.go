@@ -60,7 +60,7 @@ func (t RequestTable) resolveState(q entity.Request) pb.AccessRequest_State {
 // IsApprover reports whether caller is, at the floor, an approver of the entitlement of q.
 func (t RequestTable) IsApprover(caller *wire.Caller, q entity.Request) bool {
 	source, _ := t.view.Summary.FindEntitlement(q.EntitlementId)
-	approvers := t.view.GetPersonTable().OmitDormantSubject(source.GetApprovers(), q.EntitlementId, caller.GetSubject())
+	approvers := t.view.GetPersonTable().GetApprovers(source, caller.GetSubject())
 	return t.view.Groups.IsPrincipalAtFloor(approvers, caller)
 }
 

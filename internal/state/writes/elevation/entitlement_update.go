@@ -69,6 +69,7 @@ func (o updateEntitlementOperation) ExecuteWrite(e *execution.Context) *apierror
 		kind, updated.NarrowedRevision = pb.Change_ENTITLEMENT_NARROWED, updated.Revision
 	}
 	e.PutEntitlement(updated.Entitlement)
+	e.GetPersonWriter().RecordAppointments(previous, updated)
 	e.Outcome.Result = &pb.WriteResult{Entitlement: updated.Entitlement}
 	e.DescribeBundle(entity.NewEntitlementChange(kind, updated.Entitlement), updated)
 	return nil

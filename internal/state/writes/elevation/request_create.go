@@ -116,7 +116,7 @@ func (o requestAccessOperation) ExecuteWrite(e *execution.Context) *apierror.Err
 	// By its name, a repetition also finds an entitlement that has replaced the earlier one.
 	reference := cmp.Or(o.Entitlement, earlier.GetEntitlementName())
 	source, _ := e.Summary.FindEntitlement(reference)
-	requesters := e.GetPersonTable().OmitDormantSubject(source.GetRequesters(), source.GetEntitlementId(), e.Caller.GetSubject())
+	requesters := e.GetPersonTable().GetRequesters(source, e.Caller.GetSubject())
 	requester, isRequester := e.Groups.MatchPrincipal(requesters, e.Caller, e.Interval)
 	if !isRequester {
 		return apierror.NewForField(apierror.PermissionDenied, validation.EntitlementField,

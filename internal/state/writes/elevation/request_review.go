@@ -114,7 +114,7 @@ func (o approveRequestOperation) ExecuteWrite(e *execution.Context) *apierror.Er
 			"request %s lost all its actions when they were removed from an action set; request again", q.RequestId)
 	}
 
-	approvers := e.GetPersonTable().OmitDormantSubject(source.Approvers, source.EntitlementId, e.Caller.GetSubject())
+	approvers := e.GetPersonTable().GetApprovers(source, e.Caller.GetSubject())
 	approver, isApprover := e.Groups.MatchPrincipal(approvers, e.Caller, e.Interval)
 	if !isApprover {
 		return apierror.New(apierror.PermissionDenied,

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
@@ -19,19 +21,9 @@ func getUser(e *execution.Context, subject string) *pb.DirectoryEntry {
 	return e.GetUserTable().GetEntry(pb.DirectoryEntry_TARGET, subject)
 }
 
-// listUsers returns the SCIM users that have a subject of person.
-func listUsers(e *execution.Context, person *pb.Person) (users []*pb.DirectoryEntry) {
-	for _, subject := range person.DirectorySubjects {
-		if user := getUser(e, subject); user.Revision != 0 {
-			users = append(users, user)
-		}
-	}
-	return users
-}
-
 // countPresentSubjects omits the former subjects of SCIM users, which putPerson can drop.
 func countPresentSubjects(e *execution.Context, person *pb.Person) int {
-	return len(listUsers(e, person)) + len(person.LinkedSubjects)
+	return len(e.GetPersonTable().ListUsers(person)) + len(person.LinkedSubjects)
 }
 
 // putPerson stores person, under newID if it has no ID. Beyond tables.MaxPersonSubjectCount it drops the oldest former subjects,
@@ -44,17 +36,18 @@ func putPerson(e *execution.Context, person *pb.Person, newID string) {
 			if excessCount <= 0 || getUser(e, subject).Revision != 0 {
 				return false
 			}
-			if _, isDormant := people.FindDormancy(subject); isDormant && !dropsDormant {
+			dormancies := people.ListSubjectDormancies(subject)
+			if len(dormancies) > 0 && !dropsDormant {
 				return false
 			}
-			people.DeleteDormancy(subject)
+			people.DeleteDormancies(dormancies)
 			excessCount--
 			return true
 		})
 	}
 	person.PersonId = cmp.Or(person.PersonId, newID)
 	people.PutPerson(person)
-	for _, user := range listUsers(e, person) {
+	for _, user := range e.GetPersonTable().ListUsers(person) {
 		people.PutExternalID(user, person.PersonId)
 	}
 }
@@ -69,11 +62,41 @@ func removeSubject(e *execution.Context, person *pb.Person, subject string) {
 	person.LinkedSubjects = slices.DeleteFunc(person.LinkedSubjects, isMatch)
 }
 
+// splitPerson returns the part of person that has subjects, without an ID, and the remainder.
+func splitPerson(e *execution.Context, person *pb.Person, subjects []string) (selected, remainder *pb.Person) {
+	selected, remainder = proto.CloneOf(person), proto.CloneOf(person)
+	for _, subject := range subjects {
+		removeSubject(e, remainder, subject)
+	}
+	isRemaining := func(subject string) bool { return slices.Contains(tables.ListPersonSubjects(remainder), subject) }
+	return &pb.Person{
+		DirectorySubjects: slices.DeleteFunc(selected.DirectorySubjects, isRemaining),
+		LinkedSubjects:    slices.DeleteFunc(selected.LinkedSubjects, isRemaining),
+	}, remainder
+}
+
+func hasSubject(e *execution.Context, person *pb.Person, subject string) bool {
+	selected, _ := splitPerson(e, person, []string{subject})
+	return len(tables.ListPersonSubjects(selected)) > 0
+}
+
+// hasAdminSuspension reports whether one of subjects has a suspension that provisioner cannot end.
+func hasAdminSuspension(e *execution.Context, subjects []string, provisioner string) bool {
+	return slices.ContainsFunc(subjects, func(subject string) bool { return e.IsSuspendedByAdmin(subject, provisioner) })
+}
+
+func canMergePeople(e *execution.Context, person, other *pb.Person) bool {
+	return countPresentSubjects(e, person)+countPresentSubjects(e, other) <= tables.MaxPersonSubjectCount
+}
+
 // mergePeople deletes other and adds its subjects to person, which takes its ID if it has none. putPerson must follow.
 func mergePeople(e *execution.Context, person, other *pb.Person) {
 	person.PersonId = cmp.Or(person.PersonId, other.PersonId)
 	person.DirectorySubjects = append(person.DirectorySubjects, other.DirectorySubjects...)
 	person.LinkedSubjects = append(person.LinkedSubjects, other.LinkedSubjects...)
+	if e.GetPersonTable().IsUndecided(other) {
+		e.GetPersonWriter().MarkUndecided(person)
+	}
 	if other.PersonId != "" && other.PersonId != person.PersonId {
 		e.GetPersonWriter().PutPerson(&pb.Person{PersonId: other.PersonId})
 	}
@@ -100,14 +123,17 @@ func listNames(e *execution.Context, subjects []string) (names personNames) {
 	return names
 }
 
-// listOffboardedLinks returns the linked subjects that are suspended together with user: none if its person has another active user.
+// listOffboardedLinks returns the linked subjects that are suspended together with user: none if its person has another
+// active user that is confirmed.
 func listOffboardedLinks(e *execution.Context, user *pb.DirectoryEntry) personNames {
 	if !e.HasRule(migration.PeopleHaveIDs) {
 		return nil
 	}
 	person := e.GetPersonTable().FindPerson(user.Target)
-	isOtherActiveUser := func(other *pb.DirectoryEntry) bool { return other.Active && other.EntryId != user.EntryId }
-	if len(person.LinkedSubjects) == 0 || slices.ContainsFunc(listUsers(e, person), isOtherActiveUser) {
+	isOtherActiveUser := func(other *pb.DirectoryEntry) bool { 
+return other.Active && other.EntryId != user.EntryId && !e.GetPersonTable().IsUnconfirmed(other)
+}
+	if len(person.LinkedSubjects) == 0 || slices.ContainsFunc(e.GetPersonTable().ListUsers(person), isOtherActiveUser) {
 		return nil
 	}
 	return listNames(e, person.LinkedSubjects)
@@ -132,5 +158,20 @@ func (names personNames) suspendAsProvisioner(e *execution.Context) {
 	for _, name := range names {
 		suspendAsProvisioner(e, name.subject)
 		name.variants.endAccess(e)
+	}
+}
+
+// extendAdminSuspension takes the names of a merged person, of which an admin has suspended at least one.
+func (names personNames) extendAdminSuspension(e *execution.Context) {
+	people := e.GetPersonWriter()
+	for _, name := range names {
+		if !e.IsSuspendedByAdmin(name.subject, e.GetSuspension(name.subject).Provisioner) {
+			recordSuspension(e, name.subject, "the same person is suspended under another subject", false, "")
+			name.variants.endAccessWithReason(e, otherSpellingReason)
+			people.SetRefusedUserIDs(name.subject, people.GetIdentity(name.subject).ListUserIDDigests())
+		}
+	}
+	if len(names) > 0 {
+		cancelReinstatements(e, people.FindPerson(names[0].subject))
 	}
 }

@@ -47,17 +47,31 @@ func (o linkSubjectOperation) ExecuteWrite(e *execution.Context) *apierror.Error
 		e.HasNoEffect = true
 		return nil
 	}
-	if count := countPresentSubjects(e, person) + countPresentSubjects(e, other); count > tables.MaxPersonSubjectCount {
-		return apierror.NewForField(apierror.LimitExceeded, otherSubjectField,
-			"the person would have %d subjects, and the limit is %d", count, tables.MaxPersonSubjectCount)
+	if !canMergePeople(e, person, other) {
+		return apierror.NewForField(apierror.LimitExceeded, otherSubjectField, "the person would have %d subjects, and the limit is %d",
+			countPresentSubjects(e, person)+countPresentSubjects(e, other), tables.MaxPersonSubjectCount)
 	}
-	if isPersonSuspended(e, person) != isPersonSuspended(e, other) {
+	holder, otherHolder := findCertainHolder(e, o.Subject), findCertainHolder(e, o.OtherSubject)
+	allSubjects := slices.Concat(subjects, tables.ListPersonSubjects(other))
+	// During a quarantine, a replay repeats the lost suspensions, but not the reinstatements that preceded this link.
+	isQuarantined := e.Summary.Access.IsQuarantined()
+	isSuspendedByAdmin := !isQuarantined &&
+		hasAdminSuspension(e, append(tables.ListPersonSubjects(holder), tables.ListPersonSubjects(otherHolder)...), "")
+	// A link must not end access, because a mistyped subject would lose its grants permanently.
+	if !isQuarantined && isPersonSuspended(e, holder) != isPersonSuspended(e, otherHolder) ||
+		isSuspendedByAdmin && (!isPersonSuspended(e, person) || !isPersonSuspended(e, other)) {
+		isAdmitted := func(subject string) bool { return !e.Summary.Access.IsSuspendedInAnyCase(subject) }
 		return apierror.NewForField(apierror.FailedPrecondition, otherSubjectField,
-			"only one of %s and %s is suspended; suspend both or reinstate both before you link them",
-			model.Quote(o.Subject), model.Quote(o.OtherSubject))
+			"of the subjects of %s and %s, only %q are suspended; suspend both or reinstate both before you link them",
+			model.Quote(o.Subject), model.Quote(o.OtherSubject), slices.DeleteFunc(allSubjects, isAdmitted))
 	}
+	recordLaterSubjects(e, people.ListUsers(holder), tables.ListPersonSubjects(otherHolder))
+	recordLaterSubjects(e, people.ListUsers(otherHolder), tables.ListPersonSubjects(holder))
 	mergePeople(e, person, other)
 	putPerson(e, person, newPersonID(e))
+	if isSuspendedByAdmin {
+		listNames(e, allSubjects).extendAdminSuspension(e)
+	}
 	return nil
 }
 
@@ -87,23 +101,25 @@ func (o unlinkSubjectOperation) ExecuteWrite(e *execution.Context) *apierror.Err
 	if len(tables.ListPersonSubjects(people.FindPerson(o.Subject))) == 1 && len(people.GetIdentity(o.Subject).ListUserIDDigests()) == 0 {
 		return apierror.NewForField(apierror.FailedPrecondition, "subject", "%s is linked to no other subject", model.Quote(o.Subject))
 	}
-	separateSubject(e, o.Subject)
+	separated, remainder := splitPerson(e, people.FindPerson(o.Subject), []string{o.Subject})
+	separatePeople(e, separated, remainder, o.Subject)
 	people.SetRefusedUserIDs(cmp.Or(e.Summary.Access.FindSuspendedSpelling(o.Subject), o.Subject), nil)
 	return nil
 }
 
-// separateSubject moves subject from its person to a new one.
-func separateSubject(e *execution.Context, subject string) {
+// separatePeople stores the results of splitPerson. The tokens that subject has presented no longer identify it.
+func separatePeople(e *execution.Context, separated, remainder *pb.Person, subject string) {
 	people := e.GetPersonWriter()
-	remainder, separated := people.FindPerson(subject), people.FindPerson(subject)
-	removeSubject(e, remainder, subject)
-	for _, other := range tables.ListPersonSubjects(remainder) {
-		removeSubject(e, separated, other)
+	for _, person := range []*pb.Person{separated, remainder} {
+		putPerson(e, person, newPersonID(e))
+		e.AdvancePosition()
+		// No confirmation reaches the dormant rights of a former name that is separated from its user.
+		users := people.ListUsers(person)
+		for _, name := range person.DirectorySubjects {
+			people.DeleteDormancies(slices.DeleteFunc(people.ListSubjectDormancies(name), func(dormancy tables.Dormancy) bool {
+				return slices.ContainsFunc(users, func(user *pb.DirectoryEntry) bool { return user.EntryId == dormancy.EntryId })
+			}))
+		}
 	}
-	separated.PersonId = ""
-	putPerson(e, separated, newPersonID(e))
-	e.AdvancePosition()
-	putPerson(e, remainder, newPersonID(e))
-	e.AdvancePosition()
 	people.DeleteTokenIDs(subject)
 }

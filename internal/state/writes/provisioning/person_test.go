@@ -266,3 +266,25 @@ func TestFormerNameFromFormat4LeadsToItsPersonAfterTheUpgrade(t *testing.T) {
 	f.ExpectWrite("admin", f.NewSuspension("ann"), statetest.Succeeded)
 	expectAuthentication(f, "lee", 0, false)
 }
+
+func TestUpgradeMakesOnePersonOfUsersThatShareAGeneratedID(t *testing.T) {
+	for externalID, isSamePerson := range map[string]bool{oktaID: true, "ann": false} {
+		f := statetest.NewFixtureOfFormat(t, migration.Format4)
+		for _, name := range []string{"ann", "ann.admin", "ann.test"} {
+			putActiveUser(f, name, externalID, name, 0)
+		}
+		f.RaiseFormat(migration.Format5)
+		f.ExpectWrite("admin", f.NewSuspension("ann.admin"), statetest.Succeeded)
+		expectAuthentication(f, "ann", 0, !isSamePerson)
+		expectAuthentication(f, "ann.test", 0, !isSamePerson)
+	}
+}
+
+func TestCorrectedExternalIDNoLongerIdentifiesItsUser(t *testing.T) {
+	f := statetest.NewFixture(t)
+	putActiveUser(f, "u", "100001", "ann", 0)
+	putActiveUser(f, "u", "100002", "ann", 1)
+	putActiveUser(f, "v", "100001", "bob", 0)
+	f.ExpectWrite("admin", f.NewSuspension("ann"), statetest.Succeeded)
+	expectAuthentication(f, "bob", 0, true)
+}

@@ -39,11 +39,12 @@ func checkReuse(e *execution.Context, subject string) *apierror.Error {
 // administers are too many to search, so GroupTable compares them with the index of the reuse.
 func resetSubject(e *execution.Context, subject string, userIDDigest []byte) {
 	e.PutReuse(subject, newReuse(e, userIDDigest))
-	e.GetPersonWriter().DeleteDormancy(subject)
-	e.GetPersonWriter().DeleteTokenIDs(subject)
+	people := e.GetPersonWriter()
+	people.DeleteDormancies(people.ListSubjectDormancies(subject))
+	people.DeleteTokenIDs(subject)
 	removeRoles(e, subject)
 	for _, source := range listEntitlementsOfSubject(e, subject) {
-		removeFromEntitlement(e, subject, source)
+		removeFromEntitlement(e, findAppointment(source, subject), source)
 	}
 	clearQuotaLimit(e, subject)
 }
@@ -131,13 +132,27 @@ func removeRoles(e *execution.Context, subject string) {
 	}
 }
 
+// appointment is the ways in which one entitlement names subject.
+type appointment struct {
+	entitlementID, subject string
+	isRequester, isApprover, isIssuer bool
+}
+
+func findAppointment(source entity.Entitlement, subject string) appointment {
+	return appointment{
+		entitlementID: source.EntitlementId, subject: subject, isIssuer: source.IsIssuedBy(subject),
+		isRequester: entity.ContainsSorted(source.GetRequesters().GetSubjects(), subject),
+		isApprover: entity.ContainsSorted(source.GetApprovers().GetSubjects(), subject),
+	}
+}
+
+func (a appointment) hasRight() bool { return a.isRequester || a.isApprover || a.isIssuer }
+
 // listEntitlementsOfSubject returns, in creation order, those that name subject as a requester, an approver or their issuer.
 func listEntitlementsOfSubject(e *execution.Context, subject string) (matches []entity.Entitlement) {
 	e.CountExpansionSteps(e.Summary.GetEntitlementCount() / entitlementsPerStep)
 	for candidate := range e.Summary.WalkEntitlements() {
-		_, isRequester := slices.BinarySearch(candidate.GetRequesters().GetSubjects(), subject)
-		_, isApprover := slices.BinarySearch(candidate.GetApprovers().GetSubjects(), subject)
-		if isRequester || isApprover || candidate.IsIssuedBy(subject) {
+		if findAppointment(candidate, subject).hasRight() {
 			matches = append(matches, candidate)
 		}
 	}
@@ -145,9 +160,9 @@ func listEntitlementsOfSubject(e *execution.Context, subject string) (matches []
 	return matches
 }
 
-func removeFromEntitlement(e *execution.Context, subject string, source entity.Entitlement) {
+func removeFromEntitlement(e *execution.Context, removed appointment, source entity.Entitlement) {
 	e.CountExpansionSteps(1)
-	if source.IsIssuedBy(subject) {
+	if removed.isIssuer {
 		request := &pb.RevokeEntitlementRequest{Entitlement: source.Name, Reason: reuseReason}
 		e.RecordDerivedWrite(&pb.Write{Operation: &pb.Write_RevokeEntitlement{RevokeEntitlement: request}}, func() {
 			elevation.RevokeEntitlement(e, source)
@@ -155,11 +170,13 @@ func removeFromEntitlement(e *execution.Context, subject string, source entity.E
 		return
 	}
 	narrowed := proto.CloneOf(source.Entitlement)
-	for _, principals := range []*pb.Principals{narrowed.Requesters, narrowed.Approvers} {
-		if index := slices.Index(principals.GetSubjects(), subject); index >= 0 {
+	removePrincipal := func(principals *pb.Principals, isRemoved bool) {
+		if index := slices.Index(principals.GetSubjects(), removed.subject); index >= 0 && isRemoved {
 			principals.Subjects = slices.Delete(principals.Subjects, index, index+1)
 		}
 	}
+	removePrincipal(narrowed.Requesters, removed.isRequester)
+	removePrincipal(narrowed.Approvers, removed.isApprover)
 	narrowed.Revision++
 	narrowed.NarrowedRevision = narrowed.Revision
 	request := &pb.UpdateEntitlementRequest{Entitlement: narrowed, Reason: reuseReason}

@@ -16,6 +16,7 @@ import (
 	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/state/writes/elevation"
 	"polaris.example/grantd/internal/state/writes/grants"
+	"polaris.example/grantd/internal/wire"
 )
 
 const otherSpellingReason = "the user was suspended under another spelling"
@@ -25,6 +26,13 @@ type suspensionOperation struct{ *pb.SuspensionRequest }
 
 func (o suspensionOperation) ValidateRequest() *apierror.Error {
 	return model.ValidateSubject("subject", o.GetSubject())
+}
+
+func (o suspensionOperation) FindFormat5Feature() string {
+	if o.OmitsOtherSubjects {
+		return "omits_other_subjects"
+	}
+	return ""
 }
 
 type suspendSubjectOperation struct{ suspensionOperation }
@@ -39,12 +47,13 @@ func (o suspendSubjectOperation) ExecuteWrite(e *execution.Context) *apierror.Er
 	if refusal := e.RequireAdminOrProvisioner("suspend a subject"); refusal != nil {
 		return refusal
 	}
-	names := listSuspendedNames(e, o.Subject)
+	names := o.listSuspendedNames(e)
 	isByAdmin := e.Summary.Access.HasRole(e.Caller, access.RoleAdmin)
 	refusedSubjects := append([]string{o.Subject}, names.listSubjects()...)
 	userIDDigests := make([][][]byte, len(names))
 	for index, name := range names {
-		if isByAdmin && followsPerson(e) {
+		// A replay repeats SCIM's suspension of a former name as an admin. That must not refuse the user's tokens under its present one.
+		if isByAdmin && e.HasRule(migration.PeopleHaveIDs) && (o.followsPerson(e) || o.Reason != provisioningReason) {
 			userIDDigests[index] = e.GetPersonTable().GetIdentity(name.subject).ListUserIDDigests()
 		}
 		if tables.SharesDigest(userIDDigests[index], e.Caller.GetUserIdDigests()) {
@@ -64,22 +73,27 @@ func (o suspendSubjectOperation) ExecuteWrite(e *execution.Context) *apierror.Er
 			e.GetPersonWriter().SetRefusedUserIDs(name.subject, userIDDigests[index])
 		}
 	}
+	if e.HasRule(migration.UncertainHolderHasDormantRights) {
+		cancelReinstatements(e, e.GetPersonTable().FindPerson(o.Subject))
+	}
 	o.recordCoverage(e, names)
 	return nil
 }
 
-// followsPerson is false during a quarantine. A replay then repeats the suspension of each subject by
-// itself, including that of a renamed user's former subject, which must not reach the present one.
-func followsPerson(e *execution.Context) bool {
-	return e.HasRule(migration.PeopleHaveIDs) && !e.Summary.Access.IsQuarantined()
+func (o suspensionOperation) followsPerson(e *execution.Context) bool {
+	return e.HasRule(migration.PeopleHaveIDs) && !o.OmitsOtherSubjects
 }
 
-// listSuspendedNames returns the names that a suspension or a reinstatement of subject covers.
-func listSuspendedNames(e *execution.Context, subject string) personNames {
-	if !followsPerson(e) {
-		return personNames{{subject, findCaseVariants(e, getUser(e, subject))}}
+// listSuspendedNames returns the names that the suspension covers.
+func (o suspendSubjectOperation) listSuspendedNames(e *execution.Context) personNames {
+	switch {
+	case o.followsPerson(e):
+		return listNames(e, tables.ListPersonSubjects(e.GetPersonTable().FindPerson(o.Subject)))
+	case e.HasRule(migration.PeopleHaveIDs) && e.GetPersonTable().FindUser(o.Subject).Revision == 0:
+		return listNames(e, []string{o.Subject})
 	}
-	return listNames(e, tables.ListPersonSubjects(e.GetPersonTable().FindPerson(subject)))
+	// The suspension of a user's former letter case must not reach the present one.
+	return personNames{{o.Subject, findCaseVariants(e, getUser(e, o.Subject))}}
 }
 
 // recordCoverage marks the stored outcome for DescribeRemoval. A subject that the cluster does not know gets no mark, and so no match.
@@ -127,30 +141,38 @@ func (o reinstateSubjectOperation) ExecuteWrite(e *execution.Context) *apierror.
 	if !e.Summary.Access.IsSuspended(o.Subject) {
 		return apierror.NewForField(apierror.FailedPrecondition, "subject", "%s is not suspended", model.Quote(o.Subject))
 	}
-	var names personNames
-	if followsPerson(e) && e.IsSuspendedByAdmin(o.Subject, "") {
-		names = listSuspendedNames(e, o.Subject)
+	holder := &pb.Person{}
+	if o.followsPerson(e) && e.IsSuspendedByAdmin(o.Subject, "") {
+		holder = findCertainHolder(e, o.Subject)
 	}
+	names := listNames(e, tables.ListPersonSubjects(holder))
 	reinstateSubject(e, o.Subject)
-	for _, name := range names {
-		o.reinstateName(e, name)
-	}
+	names.reinstateHolder(e, holder, o.Subject)
 	restoreAfterReinstatement(e, o.Subject)
 	return nil
 }
 
-// reinstateName ends the admin's suspension of another name of the person. One that SCIM has offboarded stays so.
-func (o reinstateSubjectOperation) reinstateName(e *execution.Context, name personName) {
-	user := getUser(e, name.subject)
+// reinstateHolder ends the admin's suspension of names, which are those of a result of findCertainHolder.
+func (names personNames) reinstateHolder(e *execution.Context, holder *pb.Person, reinstatedSubject string) {
+	for _, name := range names {
+		reinstateName(e, holder, name, "the same person was reinstated as "+reinstatedSubject)
+	}
+	updateLatestActivations(e, e.GetPersonTable().ListUsers(holder), func(activation *wire.StoredActivation) { activation.IsReinstated = true })
+}
+
+// reinstateName ends the admin's suspension of one name of holder. One that SCIM has offboarded stays so.
+func reinstateName(e *execution.Context, holder *pb.Person, name personName, reason string) {
+	people, user := e.GetPersonTable(), getUser(e, name.subject)
 	isOffboarded := !user.Active && (user.Revision != 0 || e.GetSubjectHistory(name.subject).FormerEntryId != "")
-	if person := e.GetPersonTable().FindPerson(name.subject); slices.Contains(person.LinkedSubjects, name.subject) {
-		isOffboarded = len(person.DirectorySubjects) > 0 && !slices.ContainsFunc(listUsers(e, person), (*pb.DirectoryEntry).GetActive)
+	if slices.Contains(holder.LinkedSubjects, name.subject) {
+		isOffboarded = len(people.FindPerson(name.subject).DirectorySubjects) > 0 &&
+			!slices.ContainsFunc(people.ListUsers(holder), (*pb.DirectoryEntry).GetActive)
 	}
 	for _, subject := range append(name.variants.subjects, name.subject) {
 		if !e.IsSuspendedByAdmin(subject, "") {
 			continue
 		}
-		recordReinstatement(e, subject, "the same person was reinstated as "+o.Subject)
+		recordReinstatement(e, subject, reason)
 		if isOffboarded && subject == name.subject {
 			personNames{name}.suspendAsProvisioner(e)
 		} else {

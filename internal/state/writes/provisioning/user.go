@@ -9,6 +9,7 @@ import (
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/state/execution"
 	"polaris.example/grantd/internal/state/migration"
+	"polaris.example/grantd/internal/wire"
 )
 
 // putUser replaces previous, whose revision is 0 for a new user.
@@ -46,20 +47,34 @@ func deprovisionUser(e *execution.Context, user *pb.DirectoryEntry, keepsEntry b
 	variants.endAccess(e)
 	links.suspendAsProvisioner(e)
 	if !keepsEntry {
-		deleteDormancies(e, user)
 		for _, subject := range subjects {
 			removeRoles(e, subject)
 		}
 		variants.releaseName(e, user)
 		variants.recordSuspensions(e, user)
-		e.DeleteProvisionedEntry(user)
+		deleteUser(e, user)
 		return nil
 	}
 	inactive := proto.CloneOf(user)
 	inactive.Active = false
 	e.PutProvisionedEntry(user, inactive)
 	e.RecordEntryRemoval(user, "")
+	if user.Active {
+		updateLatestActivations(e, []*pb.DirectoryEntry{user}, func(activation *wire.StoredActivation) { activation.HasEnded = true })
+	}
 	return nil
+}
+
+func deleteUser(e *execution.Context, user *pb.DirectoryEntry) {
+	people := e.GetPersonWriter()
+	wasUnconfirmed := people.IsUnconfirmed(user)
+	people.DeleteDormancies(people.ListUserDormancies(user))
+	e.DeleteProvisionedEntry(user)
+	if wasUnconfirmed {
+		person := people.FindPerson(user.Target)
+		people.MarkUndecided(person)
+		people.IndexUnconfirmedPerson(person)
+	}
 }
 
 // suspendAsProvisioner skips a suspended subject, which has nothing to end.

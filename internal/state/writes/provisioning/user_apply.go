@@ -1,6 +1,9 @@
 package provisioning
 
 import (
+	"slices"
+
+	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/state/execution"
 	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/tables"
@@ -10,7 +13,12 @@ import (
 // applyEffects takes a plan that checkEffects has accepted.
 func (p *userPlan) applyEffects(e *execution.Context) {
 	personID := newPersonID(e)
+	wasHolderSuspended := p.person != nil && hasAdminSuspension(e, tables.ListPersonSubjects(p.subjectHolder), e.Caller.GetSubject())
 	p.endFormerAccess(e)
+	people, wasUnconfirmed := e.GetPersonWriter(), e.GetPersonTable().IsUnconfirmed(p.previous)
+	if p.changesPerson {
+		people.DeleteDormancies(people.ListUserDormancies(p.previous))
+	}
 	p.transferSubject(e)
 	var dormantAssignments *wire.StoredAssignments
 	if p.uncertainty == changedNickname {
@@ -18,10 +26,17 @@ func (p *userPlan) applyEffects(e *execution.Context) {
 	}
 	p.storeEntry(e, p.changesPerson || dormantAssignments != nil)
 	if p.person != nil {
-		p.storePerson(e, personID)
+		p.storePerson(e, personID, wasHolderSuspended)
+		p.mergedNames.extendAdminSuspension(e)
 	}
 	for _, name := range p.dormantNames {
-		makeRightsDormant(e, p.user, name, p.uncertainty, dormantAssignments)
+		makeRightsDormant(e, p.user, name, dormantAssignments)
+	}
+	if wasUnconfirmed && p.changesPerson {
+		people.IndexUnconfirmedPerson(people.FindPerson(p.previous.Target))
+	}
+	if p.uncertainty != noUncertainty {
+		people.IndexUnconfirmedPerson(people.FindPerson(p.user.Target))
 	}
 	if p.user.Active {
 		p.admitUser(e)
@@ -73,7 +88,7 @@ func (p *userPlan) storeEntry(e *execution.Context, clearsAssignments bool) {
 	if clearsAssignments {
 		e.DeleteAssignments(user.EntryId)
 	}
-	if previous.Revision != 0 || p.history.NeverActive {
+	if previous.Revision != 0 || p.history.NeverActive || p.uncertainty != noUncertainty {
 		e.PutEntryHistory(user, p.history)
 	}
 	if previous.Revision == 0 || clearsAssignments {
@@ -86,7 +101,7 @@ func (p *userPlan) storeEntry(e *execution.Context, clearsAssignments bool) {
 }
 
 // storePerson makes the subject of p.user one of p.person, which gets newID if it has none.
-func (p *userPlan) storePerson(e *execution.Context, newID string) {
+func (p *userPlan) storePerson(e *execution.Context, newID string, wasHolderSuspended bool) {
 	person, holder := p.person, p.subjectHolder
 	if person.PersonId != "" && !p.changesSubject && !p.changesPerson && p.user.ExternalId == p.previous.ExternalId {
 		return
@@ -94,19 +109,36 @@ func (p *userPlan) storePerson(e *execution.Context, newID string) {
 	if isJoining := p.previous.Revision == 0 || p.changesPerson; isJoining && countPresentSubjects(e, person) >= tables.MaxPersonSubjectCount {
 		person.Reset()
 	}
-	if holder.PersonId != "" && holder.PersonId != person.PersonId {
-		// An admin can link a subject before SCIM has a user for it.
-		isLinkedInAdvance := !p.isReuse && !p.changesPerson && p.uncertainty == noUncertainty
-		if isLinkedInAdvance && countPresentSubjects(e, person)+countPresentSubjects(e, holder) <= tables.MaxPersonSubjectCount {
-			mergePeople(e, person, holder)
-		} else {
-			removeSubject(e, holder, p.user.Target)
-			e.GetPersonWriter().PutPerson(holder)
+	if holder.PersonId != "" && holder.PersonId != person.PersonId && !p.isJoined(holder) {
+		removeSubject(e, holder, p.user.Target)
+		e.GetPersonWriter().PutPerson(holder)
+		if wasHolderSuspended {
+			e.GetPersonWriter().RetainSuspension(holder)
 		}
+	}
+	for _, other := range p.joinedPeople {
+		recordLaterSubjects(e, []*pb.DirectoryEntry{p.user}, tables.ListPersonSubjects(other))
+		mergePeople(e, person, other)
+	}
+	p.recordSubjectWithOtherUsers(e)
+	// A corrected external ID may be another person's. putPerson records it again if another user of this one has it.
+	isCorrected := p.user.ExternalId != p.previous.ExternalId && p.user.ExternalId != "" && !p.changesPerson && p.uncertainty != changedNickname
+	if people := e.GetPersonWriter(); isCorrected && people.FindPersonByExternalID(p.previous).PersonId == person.PersonId {
+		people.PutExternalID(p.previous, "")
 	}
 	removeSubject(e, person, p.user.Target)
 	person.DirectorySubjects = append(person.DirectorySubjects, p.user.Target)
 	putPerson(e, person, newID)
+}
+
+// recordSubjectWithOtherUsers adds the subject of p.user to each other unconfirmed user of its person that certainly has the same holder.
+func (p *userPlan) recordSubjectWithOtherUsers(e *execution.Context) {
+	hasNewID := p.user.ExternalId != "" && p.user.ExternalId != p.previous.ExternalId
+	recordLaterSubjects(e, slices.DeleteFunc(e.GetPersonTable().ListUsers(p.person), func(other *pb.DirectoryEntry) bool {
+		hasSameHolder := hasNewID && other.ExternalId == p.user.ExternalId ||
+			slices.Contains(getLatestActivation(e.GetEntryHistory(other)).GetLaterSubjects(), p.previous.Target)
+		return other.EntryId == p.user.EntryId || !hasSameHolder
+	}), []string{p.user.Target})
 }
 
 // admitUser ends the suspension that SCIM has made of the active p.user.

@@ -47,6 +47,8 @@ type userChange struct {
 	// isReuse means that the subject of user belonged to another person.
 	isReuse     bool
 	uncertainty uncertainty
+	// offboardedSubject is that of the history before the change.
+	offboardedSubject string
 }
 
 func classifyChange(e *execution.Context, previous, user *pb.DirectoryEntry) userChange {
@@ -61,6 +63,8 @@ func classifyChange(e *execution.Context, previous, user *pb.DirectoryEntry) use
 	c.classifySubject(e)
 	if e.HasRule(migration.UncertainHolderHasDormantRights) {
 		c.classifyActivation()
+		c.recordActivation(e)
+		c.recordOffboardedSubject()
 	}
 	return c
 }

@@ -19,13 +19,16 @@ type userPlan struct {
 	userChange
 	// person is that of the user, and subjectHolder the one that its subject belonged to. They are nil without the rule PeopleHaveIDs.
 	person, subjectHolder *pb.Person
+	// joinedPeople are merged into person. If an admin has suspended any of them, mergedNames has the names that are suspended now.
+	joinedPeople []*pb.Person
+	mergedNames personNames
 	// endedSubjects and offboardedNames are suspended, and the case variants of the former and the present subject lose their access.
 	endedSubjects                   []string
 	offboardedNames                 personNames
 	formerVariants, presentVariants caseVariants
 	// reusedSubjects lose their rights for good, and those of dormantNames wait for an admin.
 	reusedSubjects []string
-	dormantNames   personNames
+	dormantNames []dormantName
 	// userIDDigest identifies the tokens of the new holder of reusedSubjects.
 	userIDDigest []byte
 
@@ -62,9 +65,50 @@ func (p *userPlan) planPerson(e *execution.Context) {
 	} else {
 		p.person = people.FindPerson(p.previous.Target)
 	}
+	p.planMerges(e)
 	if p.previous.Active && !p.user.Active {
 		p.offboardedNames = listOffboardedLinks(e, p.previous)
 	}
+}
+
+// planMerges finds the other people that the new external ID or the new subject of p.user shows to be the same.
+func (p *userPlan) planMerges(e *execution.Context) {
+	var candidates []*pb.Person
+	if p.user.ExternalId != p.previous.ExternalId {
+		candidates = append(candidates, e.GetPersonTable().FindPersonByExternalID(p.user))
+	}
+	// An admin can link a subject before SCIM has a user for it.
+	if !p.isReuse && !p.changesPerson && p.uncertainty == noUncertainty {
+		candidates = append(candidates, p.subjectHolder)
+	}
+	joinedCount := 0
+	for _, other := range candidates {
+		if other.PersonId == "" || other.PersonId == p.person.PersonId || p.isJoined(other) {
+			continue
+		}
+		if count := joinedCount + countPresentSubjects(e, other); countPresentSubjects(e, p.person)+count <= tables.MaxPersonSubjectCount {
+			p.joinedPeople, joinedCount = append(p.joinedPeople, other), count
+		}
+	}
+	if len(p.joinedPeople) > 0 && hasAdminSuspension(e, p.listKnownSubjects(e), e.Caller.GetSubject()) {
+		p.mergedNames = listNames(e, entity.SortDistinct(append(p.listKnownSubjects(e), tables.ListPersonSubjects(p.person)...)))
+	}
+}
+
+func (p *userPlan) isJoined(person *pb.Person) bool {
+	return slices.ContainsFunc(p.joinedPeople, func(other *pb.Person) bool { return other.PersonId == person.PersonId })
+}
+
+// listKnownSubjects returns the subjects that the holder of p.user had before the change.
+func (p *userPlan) listKnownSubjects(e *execution.Context) []string {
+	subjects := tables.ListPersonSubjects(p.person)
+	if p.previous.Revision != 0 && !p.changesPerson {
+		subjects = tables.ListPersonSubjects(findCertainHolder(e, p.previous.Target))
+	}
+	for _, other := range p.joinedPeople {
+		subjects = append(subjects, tables.ListPersonSubjects(other)...)
+	}
+	return subjects
 }
 
 func (p *userPlan) planSuspensions(e *execution.Context) {
@@ -79,27 +123,30 @@ func (p *userPlan) planSuspensions(e *execution.Context) {
 		p.formerVariants = findCaseVariants(e, p.previous)
 	}
 	p.inheritsSuspension = p.isSuspendedUnderAnotherSubject(e)
-	if p.reusesVariants || endsPresentAccess || p.inheritsSuspension && p.changesName {
+	if p.reusesVariants || endsPresentAccess || p.inheritsSuspension && (p.changesName || p.person != nil) {
 		p.presentVariants = findCaseVariants(e, p.user)
 	}
 }
 
 // isSuspendedUnderAnotherSubject reports whether an admin has suspended the person, but not under the subject of p.user.
 func (p *userPlan) isSuspendedUnderAnotherSubject(e *execution.Context) bool {
-	isSuspendedByAdmin := func(subject string) bool { return e.IsSuspendedByAdmin(subject, e.Caller.GetSubject()) }
-	if isSuspendedByAdmin(p.user.Target) {
+	provisioner := e.Caller.GetSubject()
+	if e.IsSuspendedByAdmin(p.user.Target, provisioner) {
 		return false
+	}
+	if p.person != nil && p.user.ExternalId != p.previous.ExternalId && e.GetPersonTable().IsSuspendedWithoutSubject(p.user) {
+		return true
 	}
 	subjects := p.listSubjectsOfExternalID(e)
 	if p.person != nil && (p.changesSubject || p.changesPerson) {
-		subjects = slices.Concat(subjects, tables.ListPersonSubjects(p.person), findCaseVariants(e, p.user).subjects)
+		subjects = slices.Concat(subjects, p.listKnownSubjects(e), findCaseVariants(e, p.user).subjects)
 	}
 	// A provider finds the entry for a new person by its name. If that changes too, it may be renaming the same person.
 	if isNewHire := p.changesPerson && model.LowercaseASCII(p.user.Name) == model.LowercaseASCII(p.previous.Name); isNewHire {
-		return slices.ContainsFunc(subjects, isSuspendedByAdmin)
+		return hasAdminSuspension(e, subjects, provisioner)
 	}
 	subjects = append(append(subjects, p.previous.Target), p.formerVariants.subjects...)
-	return slices.ContainsFunc(subjects, isSuspendedByAdmin) || hasUnattributedSuspension(e, p.previous)
+	return hasAdminSuspension(e, subjects, provisioner) || hasUnattributedSuspension(e, p.previous)
 }
 
 // listSubjectsOfExternalID returns subjects of other entries, which may be deleted, that a new external ID of p.user identifies.
@@ -117,29 +164,23 @@ func (p *userPlan) listSubjectsOfExternalID(e *execution.Context) []string {
 	})
 }
 
-func (p *userPlan) planDormancy(e *execution.Context) {
-	if p.uncertainty != noUncertainty && p.changesName && p.previous.Revision != 0 && !p.previous.Active && !p.changesPerson {
-		p.dormantNames = append(p.dormantNames, personName{p.previous.Target, p.formerVariants})
-	}
-	// A user that waits for confirmation must not get a leaver's rights by taking back an earlier name of its entry.
-	regainsName := p.changesName && findFormerUserInAnyCase(e, p.user).FormerEntryId == p.user.EntryId
-	if regainsName && len(e.GetPersonTable().ListDormancies(p.person)) > 0 {
-		p.uncertainty = cmp.Or(p.uncertainty, reactivatedEntry)
-	}
-	if p.uncertainty != noUncertainty && !p.isReuse {
-		p.dormantNames = append(p.dormantNames, personName{p.user.Target, findCaseVariants(e, p.user)})
-	}
-}
-
 // checkEffects returns the reason why the plan cannot be applied, or nil.
 func (p *userPlan) checkEffects(e *execution.Context) *apierror.Error {
 	refusedSubjects := slices.Concat(p.endedSubjects, p.formerVariants.subjects, p.presentVariants.subjects,
-		p.offboardedNames.listSubjects(), p.dormantNames.listSubjects())
+		p.offboardedNames.listSubjects(), p.mergedNames.listSubjects())
+	for _, name := range p.dormantNames {
+		refusedSubjects = append(append(refusedSubjects, name.subject), name.variants.subjects...)
+	}
 	if e.HasRule(migration.SuspensionsFollowPerson) && p.inheritsSuspension {
 		refusedSubjects = slices.Insert(refusedSubjects, 0, p.user.Target)
 	}
 	refusal := cmp.Or(e.Summary.CheckNotLastAdmin(refusedSubjects...),
-		p.formerVariants.checkNotRecoverySubject(e), p.offboardedNames.checkNotRecoverySubject(e))
+		p.formerVariants.checkNotRecoverySubject(e), p.offboardedNames.checkNotRecoverySubject(e), p.mergedNames.checkNotRecoverySubject(e))
+	if p.user.Active && !p.previous.Active && len(p.history.UnconfirmedActivations) > maxUnconfirmedActivationCount {
+		refusal = cmp.Or(refusal, apierror.NewForField(apierror.LimitExceeded, "entry.active",
+			`%s has the limit of %d unconfirmed activations; an admin must first run "grantd person confirm"`,
+			model.Quote(p.previous.Target), maxUnconfirmedActivationCount))
+	}
 	if !p.user.Active || p.inheritsSuspension {
 		refusal = cmp.Or(refusal, p.presentVariants.checkNotRecoverySubject(e))
 	}

@@ -1,0 +1,72 @@
+package replay
+
+import (
+	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/state/migration"
+)
+
+// trackPeople adds the writes about people that remove authority: a link that no unlink has undone, and the confirmation of a new hire.
+func (h *lostHistory) trackPeople(event *pb.AuditEvent) {
+	switch write := event.GetWrite(); {
+	case write.GetLinkSubject() != nil:
+		h.revocations = append(h.revocations, newRepetition(event))
+	case write.GetUnlinkSubject() != nil:
+		h.undoLinks(write.GetUnlinkSubject().Subject)
+	case write.GetConfirmPerson().GetIdentity() == pb.ConfirmPersonRequest_NEW_HIRE:
+		confirmation, subject := newRepetition(event), event.GetChange().GetSubject()
+		confirmation.GetConfirmPerson().Subject, confirmation.GetConfirmPerson().ActivationIndex = subject, 0
+		// The restored cluster may lack the activation, so the links since the leaver's suspension must follow the confirmation.
+		writes := []*pb.Write{confirmation}
+		for _, earlier := range slices.Backward(h.revocations) {
+			if earlier.GetSuspendSubject().GetSubject() == subject {
+				break
+			} else if findLinkedSubject(earlier, subject) != "" {
+				writes = append(writes, proto.CloneOf(earlier))
+			}
+		}
+		h.revocations = append(h.revocations, writes...)
+	}
+}
+
+// findLinkedSubject returns the subject that write links to subject, or "".
+func findLinkedSubject(write *pb.Write, subject string) string {
+	switch link := write.GetLinkSubject(); {
+	case strings.EqualFold(link.GetSubject(), subject):
+		return link.GetOtherSubject()
+	case strings.EqualFold(link.GetOtherSubject(), subject):
+		return link.GetSubject()
+	}
+	return ""
+}
+
+// undoLinks drops the links of subject. The subjects that were linked through it stay linked to each other.
+func (h *lostHistory) undoLinks(subject string) {
+	var first string
+	h.revocations = slices.DeleteFunc(h.revocations, func(write *pb.Write) bool {
+		other := findLinkedSubject(write, subject)
+		if other == "" {
+			return false
+		}
+		if first == "" || first == other {
+			first = other
+			return true
+		}
+		write.GetLinkSubject().Subject, write.GetLinkSubject().OtherSubject = first, other
+		return false
+	})
+}
+
+// limitSuspensions keeps each suspension in writes from covering the person's other subjects, because the export has an event for
+// each subject that was suspended. SCIM's suspension of a renamed user's former subject must not reach the present one.
+func (r *replay) limitSuspensions(writes []*pb.Write) {
+	for _, write := range writes {
+		if request := write.GetSuspendSubject(); request != nil {
+			request.OmitsOtherSubjects = migration.DecodeFormat(r.status.GetClusterFormat()) >= migration.Format5
+		}
+	}
+}
