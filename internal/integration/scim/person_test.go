@@ -26,13 +26,13 @@ func formatRename(userName string) string { return fmt.Sprintf(renameFormat, use
 // uncertainReturns has the requests that a provider sends alike for a returning person and for a new hire.
 var uncertainReturns = map[string][]string{
 	"same externalId":     {deactivation, activation},
-	"renamed in between": {deactivation, formatRename("first"), formatRename("alice"), activation},
+	"renamed in between":  {deactivation, formatRename("first"), formatRename("alice"), activation},
 	"new nickname":        {deactivation, activation + "," + newNickname},
 	"nickname first":      {deactivation, newNickname, activation},
 	"nickname last":       {deactivation, activation, newNickname},
 	"another letter case": {deactivation, activation + "," + formatRename("Alice")},
 	"soft deletion":       {deactivation + "," + formatRename("deleted"), activation + "," + formatRename("alice")},
-	"twice": {deactivation, activation, deactivation, activation},
+	"twice":               {deactivation, activation, deactivation, activation},
 	"name regained later": {formatRename("former"), deactivation, activation, formatRename("alice")},
 }
 

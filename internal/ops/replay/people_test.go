@@ -2,7 +2,6 @@ package replay
 
 import (
 	"testing"
-	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/base/testutil"

@@ -29,8 +29,8 @@ const (
 	infixTokenIDs           = 't'
 	infixDormancy           = 'd'
 	infixUnconfirmedPerson  = 'u'
-	infixSuspendedPerson = 'k'
-	infixUndecidedPerson = 'q'
+	infixSuspendedPerson    = 'k'
+	infixUndecidedPerson    = 'q'
 )
 
 // MaxPersonSubjectCount bounds the subjects of one person, and so the writes that derive from its suspension.

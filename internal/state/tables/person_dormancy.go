@@ -113,7 +113,11 @@ func (t PersonTable) GetApprovers(source entity.Entitlement, subject string) *pb
 	return t.omitDormantSubject(source.GetApprovers(), source.GetEntitlementId(), subject, Dormancy.GetApproverEntitlementIds)
 }
 
-func (t PersonTable) omitDormantSubject(principals *pb.Principals, entitlementID, subject string, getIDs func(Dormancy) []string) *pb.Principals {
+func (t PersonTable) omitDormantSubject(
+	principals *pb.Principals,
+	entitlementID, subject string,
+	getIDs func(Dormancy) []string,
+) *pb.Principals {
 	isDormant := func(dormancy Dormancy) bool { return entity.ContainsSorted(getIDs(dormancy), entitlementID) }
 	if slices.Contains(principals.GetSubjects(), subject) && slices.ContainsFunc(t.ListSubjectDormancies(subject), isDormant) {
 		return &pb.Principals{Groups: principals.Groups, StoredGroups: principals.StoredGroups}
@@ -122,7 +126,9 @@ func (t PersonTable) omitDormantSubject(principals *pb.Principals, entitlementID
 }
 
 // PutDormancy stores dormancy beside those that other activations have made of the same subject.
-func (w PersonWriter) PutDormancy(dormancy Dormancy) { w.replaceDormancy(dormancy, dormancy.StoredDormancy) }
+func (w PersonWriter) PutDormancy(dormancy Dormancy) {
+	w.replaceDormancy(dormancy, dormancy.StoredDormancy)
+}
 
 // DeleteDormancies undoes PutDormancy for each of dormancies.
 func (w PersonWriter) DeleteDormancies(dormancies []Dormancy) {

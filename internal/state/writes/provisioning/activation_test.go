@@ -84,7 +84,9 @@ func TestNewHireCanBecomeARequesterWhereTheLeaverWasAnApprover(t *testing.T) {
 	source := f.ExpectWrite("admin", f.NewEntitlement("docs", 1), statetest.Succeeded).Entitlement
 	f.RunWrite("admin", statetest.Deactivation)
 	putActiveUser(f, "u", "", "carol", 2)
-	addRequester := func(updated *pb.Entitlement) { updated.Requesters.Subjects = append(updated.Requesters.Subjects, "carol") }
+	addRequester := func(updated *pb.Entitlement) {
+		updated.Requesters.Subjects = append(updated.Requesters.Subjects, "carol")
+	}
 	f.ExpectWrite("admin", f.NewUpdate(source, addRequester), statetest.Succeeded)
 	expectOnlyRequester := func() {
 		carol := statetest.NewCaller("carol")

@@ -68,4 +68,3 @@ func putReuse(e *execution.Context, nameKey string, reuse *wire.StoredSubjectHis
 	reuse.FormerExternalId, reuse.ReleasedIndex = released.FormerExternalId, released.ReleasedIndex
 	e.PutReuse(nameKey, reuse)
 }
-

@@ -130,9 +130,9 @@ func listOffboardedLinks(e *execution.Context, user *pb.DirectoryEntry) personNa
 		return nil
 	}
 	person := e.GetPersonTable().FindPerson(user.Target)
-	isOtherActiveUser := func(other *pb.DirectoryEntry) bool { 
-return other.Active && other.EntryId != user.EntryId && !e.GetPersonTable().IsUnconfirmed(other)
-}
+	isOtherActiveUser := func(other *pb.DirectoryEntry) bool {
+		return other.Active && other.EntryId != user.EntryId && !e.GetPersonTable().IsUnconfirmed(other)
+	}
 	if len(person.LinkedSubjects) == 0 || slices.ContainsFunc(e.GetPersonTable().ListUsers(person), isOtherActiveUser) {
 		return nil
 	}

@@ -20,7 +20,7 @@ type externalIDKind int
 
 const (
 	idOfHuman externalIDKind = iota
-	idOfEntry // A new hire gets a leaver's account together with its generated ID.
+	idOfEntry                // A new hire gets a leaver's account together with its generated ID.
 	nicknameID
 	externalIDKindCount
 )
@@ -55,7 +55,9 @@ type peopleModel struct {
 
 var modelNames = []string{"ann", "Ann", "bob", "BOB", "cy", "dee", "eve"}
 
-func chooseElement[T any](m *peopleModel, elements []T) T { return elements[m.random.IntN(len(elements))] }
+func chooseElement[T any](m *peopleModel, elements []T) T {
+	return elements[m.random.IntN(len(elements))]
+}
 
 func (m *peopleModel) runWrite(format string, arguments ...any) *pb.WriteResult {
 	m.Logf(format, arguments...)

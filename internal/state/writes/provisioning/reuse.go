@@ -134,7 +134,7 @@ func removeRoles(e *execution.Context, subject string) {
 
 // appointment is the ways in which one entitlement names subject.
 type appointment struct {
-	entitlementID, subject string
+	entitlementID, subject            string
 	isRequester, isApprover, isIssuer bool
 }
 
@@ -142,7 +142,7 @@ func findAppointment(source entity.Entitlement, subject string) appointment {
 	return appointment{
 		entitlementID: source.EntitlementId, subject: subject, isIssuer: source.IsIssuedBy(subject),
 		isRequester: entity.ContainsSorted(source.GetRequesters().GetSubjects(), subject),
-		isApprover: entity.ContainsSorted(source.GetApprovers().GetSubjects(), subject),
+		isApprover:  entity.ContainsSorted(source.GetApprovers().GetSubjects(), subject),
 	}
 }
 

@@ -157,7 +157,11 @@ func (names personNames) reinstateHolder(e *execution.Context, holder *pb.Person
 	for _, name := range names {
 		reinstateName(e, holder, name, "the same person was reinstated as "+reinstatedSubject)
 	}
-	updateLatestActivations(e, e.GetPersonTable().ListUsers(holder), func(activation *wire.StoredActivation) { activation.IsReinstated = true })
+	updateLatestActivations(
+		e,
+		e.GetPersonTable().ListUsers(holder),
+		func(activation *wire.StoredActivation) { activation.IsReinstated = true },
+	)
 }
 
 // reinstateName ends the admin's suspension of one name of holder. One that SCIM has offboarded stays so.

@@ -122,7 +122,8 @@ func (p *userPlan) storePerson(e *execution.Context, newID string, wasHolderSusp
 	}
 	p.recordSubjectWithOtherUsers(e)
 	// A corrected external ID may be another person's. putPerson records it again if another user of this one has it.
-	isCorrected := p.user.ExternalId != p.previous.ExternalId && p.user.ExternalId != "" && !p.changesPerson && p.uncertainty != changedNickname
+	isCorrected := p.user.ExternalId != p.previous.ExternalId && p.user.ExternalId != "" && !p.changesPerson &&
+		p.uncertainty != changedNickname
 	if people := e.GetPersonWriter(); isCorrected && people.FindPersonByExternalID(p.previous).PersonId == person.PersonId {
 		people.PutExternalID(p.previous, "")
 	}

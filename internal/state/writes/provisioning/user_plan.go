@@ -21,14 +21,14 @@ type userPlan struct {
 	person, subjectHolder *pb.Person
 	// joinedPeople are merged into person. If an admin has suspended any of them, mergedNames has the names that are suspended now.
 	joinedPeople []*pb.Person
-	mergedNames personNames
+	mergedNames  personNames
 	// endedSubjects and offboardedNames are suspended, and the case variants of the former and the present subject lose their access.
 	endedSubjects                   []string
 	offboardedNames                 personNames
 	formerVariants, presentVariants caseVariants
 	// reusedSubjects lose their rights for good, and those of dormantNames wait for an admin.
 	reusedSubjects []string
-	dormantNames []dormantName
+	dormantNames   []dormantName
 	// userIDDigest identifies the tokens of the new holder of reusedSubjects.
 	userIDDigest []byte
 
