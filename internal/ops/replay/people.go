@@ -4,8 +4,6 @@ import (
 	"slices"
 	"strings"
 
-	"google.golang.org/protobuf/proto"
-
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/state/migration"
 )
@@ -21,15 +19,19 @@ func (h *lostHistory) trackPeople(event *pb.AuditEvent) {
 		confirmation, subject := newRepetition(event), event.GetChange().GetSubject()
 		confirmation.GetConfirmPerson().Subject, confirmation.GetConfirmPerson().ActivationIndex = subject, 0
 		// The restored cluster may lack the activation, so the links since the leaver's suspension must follow the confirmation.
-		writes := []*pb.Write{confirmation}
-		for _, earlier := range slices.Backward(h.revocations) {
-			if earlier.GetSuspendSubject().GetSubject() == subject {
-				break
-			} else if findLinkedSubject(earlier, subject) != "" {
-				writes = append(writes, proto.CloneOf(earlier))
+		start := len(h.revocations)
+		for start > 0 && h.revocations[start-1].GetSuspendSubject().GetSubject() != subject {
+			start--
+		}
+		var others, links []*pb.Write
+		for _, earlier := range h.revocations[start:] {
+			if findLinkedSubject(earlier, subject) == "" {
+				others = append(others, earlier)
+			} else {
+				links = append(links, earlier)
 			}
 		}
-		h.revocations = append(h.revocations, writes...)
+		h.revocations = append(append(append(h.revocations[:start], others...), confirmation), links...)
 	}
 }
 
