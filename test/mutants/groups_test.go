@@ -7,7 +7,7 @@ var groupMutants = []mutant{
 	{
 		name: "a delegation outlives the membership that it came through",
 		edits: []edit{
-			{"state/entity/grant.go", "g.GetPath(),\n", "nil,\n"},
+			{"state/entity/grant_record.go", "append(record.Path, ParseOptionalID(content))", "nil"},
 		},
 		hasGroups:       true,
 		expectedFailure: "no valid path leads to the named grant",
