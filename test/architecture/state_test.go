@@ -2,10 +2,16 @@ package architecture
 
 import (
 	"go/ast"
+	"go/parser"
+	"go/token"
 	"go/types"
+	"path"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+
+	"polaris.example/grantd/internal/base/testutil"
 )
 
 const stateDirectory = "internal/state"
@@ -57,5 +63,24 @@ func TestTablesExportNoFieldThatWrites(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+// The files that decide a check access the arena only through the typed functions of these files.
+func TestOnlyTheLayoutOfTheIndexIsUnsafe(t *testing.T) {
+	permittedNames := []string{"layout.go", "sorted_list.go", "table.go"}
+	names, err := filepath.Glob(path.Join(repositoryRoot, stateDirectory, "index/*.go"))
+	testutil.RequireNoError(t, err)
+	var unsafeNames []string
+	for _, name := range names {
+		file, err := parser.ParseFile(token.NewFileSet(), name, nil, parser.ImportsOnly)
+		testutil.RequireNoError(t, err)
+		isUnsafe := slices.ContainsFunc(file.Imports, func(spec *ast.ImportSpec) bool { return getImportPath(spec) == "unsafe" })
+		if isUnsafe && !strings.HasSuffix(name, "_test.go") {
+			unsafeNames = append(unsafeNames, path.Base(name))
+		}
+	}
+	if !slices.Equal(unsafeNames, permittedNames) {
+		t.Errorf("package index imports unsafe in %q, expected only in %q", unsafeNames, permittedNames)
 	}
 }

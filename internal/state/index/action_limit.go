@@ -40,7 +40,7 @@ func (x *Index) LimitActions(limit model.ActionLimit) {
 			x.arena.editGrant(ref).flags |= flagActionSets
 		}
 	}
-	x.arena.recycleBlocks(&x.readers, recycleThreshold)
+	x.arena.RecycleBlocks(&x.readers, recycleThreshold)
 }
 
 // findActionLimit returns the first limit of the delegation with sequence whose name is at least minName, or nil.

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
-	"unsafe"
 
 	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/state/index/allocator"
 )
 
 // actionSetPrefix is a control character, which no action has.
@@ -24,8 +24,6 @@ type actionSet struct {
 	baseIndex atomic.Uint64
 }
 
-const actionSetWords = reference(unsafe.Sizeof(actionSet{}) / wordBytes)
-
 type actionChange struct {
 	index   uint64
 	action  reference
@@ -36,15 +34,11 @@ type actionChange struct {
 
 func isActionSetKey(text string) bool { return strings.HasPrefix(text, actionSetPrefix) }
 
-func (a *arena) getActionSet(name reference) *actionSet {
-	return (*actionSet)(a.getAddress(name - actionSetWords))
-}
-
 // PutActionSet stores the next version of an action set. Its cost does not depend on the grants that refer to the set.
 func (x *Index) PutActionSet(version model.ActionSet) {
 	key := actionSetPrefix + version.Name
 	ref := x.acquireName(key, x.hasher.hashText(key))
-	set := markWritten(&x.arena, x.arena.getActionSet(ref))
+	set := allocator.MarkWritten(&x.arena.Allocator, x.arena.getActionSet(ref))
 	if !set.baseIndex.CompareAndSwap(0, version.ChangedIndex) {
 		x.releaseName(ref) // The first version holds the name.
 	}
@@ -112,7 +106,7 @@ func (x *Index) addActionChange(name reference, change actionChange) {
 		set.actions.deleteElement(a, compare)
 	}
 	x.discardActionChanges(2) // Reclaim alone could fall behind.
-	a.recycleBlocks(&x.readers, recycleThreshold)
+	a.RecycleBlocks(&x.readers, recycleThreshold)
 }
 
 // discardActionChanges handles up to budget changes that every reader has reached. Each replaces its predecessor, and a removal itself too.
@@ -121,7 +115,7 @@ func (x *Index) discardActionChanges(budget int) {
 	for ; len(w.actionChanges) > 0 && w.actionChanges[0].index <= w.oldestIndex && budget > 0; w.actionChanges = w.actionChanges[1:] {
 		budget--
 		queued := w.actionChanges[0]
-		set := markWritten(a, a.getActionSet(queued.set))
+		set := allocator.MarkWritten(&a.Allocator, a.getActionSet(queued.set))
 		for _, index := range [...]uint64{queued.index - 1, queued.index} {
 			if change := set.findChange(a, queued.action, index); change != nil && (change.index < queued.index || !change.isAdded) {
 				set.baseIndex.Store(max(set.baseIndex.Load(), queued.index))

@@ -47,7 +47,7 @@ func (x *Index) AddBatch(batch *Batch, admitNext func()) {
 			runStage(x, group)
 		}
 		if number == len(stages)-1 {
-			x.propagateAncestors(math.MaxInt)
+			filterWriter{x}.propagateAncestors(math.MaxInt)
 		}
 		current[number].Done()
 	}
@@ -157,9 +157,9 @@ func appendLinks(x *Index, group []addition) {
 				x.editChain(getLinkReference(added.grant, distance), action.chainHash, appendLink)
 			}
 			if _, isGroup := model.ParseGroupKey(added.subject.text); isGroup {
-				x.addGroupGrant(added.grant)
+				groupGrantWriter{x}.addGroupGrant(added.grant)
 			}
 		}
 	}
-	x.arena.recycleBlocks(&x.readers, recycleThreshold)
+	x.arena.RecycleBlocks(&x.readers, recycleThreshold)
 }

@@ -20,29 +20,32 @@ func (x *Index) isPropagating(group *groupNode) bool {
 	return group.propagationRound.Load() > x.finishedRoundCount.Load()
 }
 
+// filterWriter propagates a change of the nesting to the groups' filters of ancestors and descendants.
+type filterWriter struct{ *Index }
+
 // propagateNewEdge takes the smaller of two efforts: it updates the descendants of member, or flags the ancestors of group.
-func (x *Index) propagateNewEdge(member, group reference) {
-	x.updateAncestors(member, group)
-	x.propagateAncestors(propagationStepsPerWrite)
-	x.flagAncestors(group)
+func (w filterWriter) propagateNewEdge(member, group reference) {
+	w.updateAncestors(member, group)
+	w.propagateAncestors(propagationStepsPerWrite)
+	w.flagAncestors(group)
 }
 
 // flagAncestors makes isPropagating true for a group and all above it. It returns false once that is no longer needed.
-func (x *Index) flagAncestors(name reference) bool {
-	if x.propagateAncestors(1) {
+func (w filterWriter) flagAncestors(name reference) bool {
+	if w.propagateAncestors(1) {
 		return false
 	}
-	group := x.arena.editGroup(name)
-	if x.isPropagating(group) {
+	group := w.arena.editGroup(name)
+	if w.isPropagating(group) {
 		return true
 	}
-	group.propagationRound.Store(x.finishedRoundCount.Load() + 1)
-	return x.arena.getName(name).edges.walkElements(&x.arena, func(parent *edge) bool { return x.flagAncestors(parent.group) })
+	group.propagationRound.Store(w.finishedRoundCount.Load() + 1)
+	return w.arena.getName(name).edges.walkElements(&w.arena, func(parent *edge) bool { return w.flagAncestors(parent.group) })
 }
 
 // updateAncestors updates the signature of a group after a change of one parent, and queues the group if it has subgroups.
-func (x *Index) updateAncestors(name, changedParent reference) {
-	a := &x.arena
+func (w filterWriter) updateAncestors(name, changedParent reference) {
+	a := &w.arena
 	group, edges := a.editGroup(name), &a.getName(name).edges
 	var ancestors groupMask
 	if edges.getLength(a) > maxListNodeLength {
@@ -61,14 +64,14 @@ func (x *Index) updateAncestors(name, changedParent reference) {
 		return
 	}
 	if !group.isQueued {
-		x.propagation.groups = append(x.propagation.groups, name)
+		w.propagation.groups = append(w.propagation.groups, name)
 	}
 	group.isQueued, group.hasChanged = true, true
 }
 
 // propagateAncestors works on the queue for about stepCount steps, and reports whether it is empty.
-func (x *Index) propagateAncestors(stepCount int) (isFinished bool) {
-	a, queue := &x.arena, &x.propagation
+func (w filterWriter) propagateAncestors(stepCount int) (isFinished bool) {
+	a, queue := &w.arena, &w.propagation
 	for start := a.graphStepCount; len(queue.groups) > 0; {
 		name := queue.groups[0]
 		group := a.editGroup(name)
@@ -78,12 +81,12 @@ func (x *Index) propagateAncestors(stepCount int) (isFinished bool) {
 		a.graphStepCount++
 		isVisited := a.walkTree(reference(group.subgroups.Load()), queue.nextSequence, func(membership *storedGrant) bool {
 			a.graphStepCount++
-			x.updateAncestors(membership.subject, name)
+			w.updateAncestors(membership.subject, name)
 			queue.nextSequence = membership.sequence + 1
 			return a.graphStepCount-start < stepCount
 		})
 		if isVisited {
-			x.dequeueGroup()
+			w.dequeueGroup()
 		}
 		if a.graphStepCount-start >= stepCount {
 			break
@@ -92,10 +95,10 @@ func (x *Index) propagateAncestors(stepCount int) (isFinished bool) {
 	return len(queue.groups) == 0
 }
 
-func (x *Index) dequeueGroup() {
-	queue := &x.propagation
+func (w filterWriter) dequeueGroup() {
+	queue := &w.propagation
 	name := queue.groups[0]
-	group := x.arena.editGroup(name)
+	group := w.arena.editGroup(name)
 	*queue = propagationQueue{groups: queue.groups[1:]}
 	if group.hasChanged {
 		queue.groups = append(queue.groups, name)
@@ -104,9 +107,9 @@ func (x *Index) dequeueGroup() {
 	group.isQueued = false
 	if group.isReleased {
 		group.isReleased = false
-		x.releaseName(name)
+		w.releaseName(name)
 	}
 	if len(queue.groups) == 0 {
-		x.finishedRoundCount.Add(1)
+		w.finishedRoundCount.Add(1)
 	}
 }

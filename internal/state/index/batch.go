@@ -2,9 +2,9 @@ package index
 
 import (
 	"slices"
-	"unsafe"
 
 	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/state/index/allocator"
 )
 
 // Batch collects grants for AddBatch. While an index is being loaded, different
@@ -42,8 +42,8 @@ type addedAction struct {
 
 // NewBatch returns an empty batch. Each takes chunks of the arena for itself, so reuse it.
 func (x *Index) NewBatch() *Batch {
-	var unused block
-	return &Batch{index: x, allocateBlock: func(size int) reference { return x.arena.allocatePrivateBlock(&unused, size) }}
+	var unused allocator.Block
+	return &Batch{index: x, allocateBlock: func(size int) reference { return x.arena.AllocatePrivateBlock(&unused, size) }}
 }
 
 // Append writes the fields of a new block that depend on record alone. The rules
@@ -126,13 +126,8 @@ func (b *Batch) copyRequestedNames(record *model.Record) (names []hashedText) {
 func (b *Batch) copyText(prefix, text string) hashedText {
 	start := len(b.texts)
 	b.texts = append(append(b.texts, prefix...), text...)
-	copied := unsafe.String(unsafe.SliceData(b.texts[start:]), len(b.texts)-start)
+	copied := aliasAsString(b.texts[start:])
 	return hashedText{copied, b.index.hasher.hashText(copied)}
-}
-
-// GetHeapBytes returns the memory that the batch's grants occupy outside the arena.
-func (b *Batch) GetHeapBytes() int {
-	return len(b.additions)*int(unsafe.Sizeof(addition{})) + len(b.actions)*int(unsafe.Sizeof(addedAction{})) + len(b.texts)
 }
 
 func (b *Batch) reset() {

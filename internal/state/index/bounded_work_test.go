@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"polaris.example/grantd/internal/state/index/allocator"
+
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/model"
@@ -38,11 +40,11 @@ func (s *expensiveState) runWrite(name string, write func(r *reader)) {
 	s.t.Helper()
 	at, _ := s.getReadPoint()
 	r, firstStep := newFloorReader(s.Index, at), s.arena.graphStepCount
-	s.arena.barrier = writeBarrier{isEnabled: true, written: s.arena.barrier.written[:0]}
+	s.arena.Barrier = allocator.WriteBarrier{IsEnabled: true, Written: s.arena.Barrier.Written[:0]}
 	write(&r)
 	stepCount := r.meter.stepCount + s.arena.graphStepCount - firstStep
-	for _, written := range s.arena.barrier.written {
-		stepCount += 1 + int(written.size)/cacheLineBytes
+	for _, written := range s.arena.Barrier.Written {
+		stepCount += 1 + int(written.Size)/cacheLineBytes
 	}
 	if stepCount > maxWriteSteps {
 		s.t.Fatalf("%s: %s took %d steps at size %d, expected at most %d", s.prefix, name, stepCount, s.size, maxWriteSteps)
@@ -52,7 +54,7 @@ func (s *expensiveState) runWrite(name string, write func(r *reader)) {
 func (s *expensiveState) joinGroup(member, group string) (id model.ID) {
 	s.runWrite("a new membership", func(r *reader) {
 		r.listMemberships(member, group)
-		if refusal := r.checkMembership(member, group); refusal != nil {
+		if refusal := (nestingSearch{r}).checkMembership(member, group); refusal != nil {
 			s.t.Fatal(refusal)
 		}
 		id = s.addMember(member, group)

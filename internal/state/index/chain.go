@@ -131,6 +131,6 @@ func (x *Index) editTrees(ref reference, edit treeEdit) {
 		x.editChain(member, x.hashLink(granteeHash, patternHash, x.arena.getLink(member)), edit)
 	}
 	if x.arena.getName(grant.subject).isGroup {
-		x.editGroupGrant(ref, patternHash, edit)
+		groupGrantWriter{x}.editGroupGrant(ref, patternHash, edit)
 	}
 }

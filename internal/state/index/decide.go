@@ -98,23 +98,23 @@ func (r *reader) decideQueries(queries []model.Query, decisions []model.Decision
 		buffer[position].Query = queries[position]
 		r.startProbe(&probes[position])
 	}
-	r.prefetches.issuePrefetches()
+	r.prefetches.IssuePrefetches()
 	for position := range probes {
 		r.index.names.prefetchEntry(r.prefetches, probes[position].subjectHash)
 	}
-	r.prefetches.issuePrefetches()
+	r.prefetches.IssuePrefetches()
 	for position := range probes {
 		r.findSubject(&probes[position])
 	}
-	r.prefetches.issuePrefetches()
+	r.prefetches.IssuePrefetches()
 	for position := range probes {
 		r.collectKeys(&probes[position])
 	}
-	r.prefetches.issuePrefetches()
+	r.prefetches.IssuePrefetches()
 	for position := range probes {
 		r.prefetchChains(&probes[position])
 	}
-	r.prefetches.issuePrefetches()
+	r.prefetches.IssuePrefetches()
 	undecided := make([]int, 0, batchWidth)
 	for position := range probes {
 		p := &probes[position]
@@ -137,11 +137,11 @@ func (r *reader) decideBatchByGroups(space *workspace, probes []probe, positions
 		buffer[number].space, buffer[number].grantees = space, &space.grantees[number]
 		searches[number].startSearch()
 	}
-	r.prefetches.issuePrefetches()
+	r.prefetches.IssuePrefetches()
 	for number := range searches {
 		searches[number].grantees.prefetchGrants(r)
 	}
-	r.prefetches.issuePrefetches()
+	r.prefetches.IssuePrefetches()
 	numbers := make([]int, 0, batchWidth)
 	for number := range searches {
 		if searches[number].findGrantees() {
@@ -149,7 +149,7 @@ func (r *reader) decideBatchByGroups(space *workspace, probes []probe, positions
 		}
 		searches[number].addRemovedIndex(&decisions[positions[number]])
 	}
-	r.prefetches.issuePrefetches()
+	r.prefetches.IssuePrefetches()
 	var paths [batchWidth]pathPrefetch
 	for position, number := range numbers {
 		search := &searches[number]

@@ -49,11 +49,11 @@ func (m *descendantMask) getBit(groupHash uint32) uint64 {
 }
 
 // propagateDescendants adds the filter of a new subgroup to those of group and its ancestors.
-func (x *Index) propagateDescendants(member, group reference) {
-	a := &x.arena
+func (w filterWriter) propagateDescendants(member, group reference) {
+	a := &w.arena
 	added := &a.getGroup(member).descendants
 	if !a.addDescendants(group, added, a.graphStepCount+maxDescendantSteps) {
-		x.unpropagatedDescendants.addFilter(added)
+		w.unpropagatedDescendants.addFilter(added)
 	}
 }
 

@@ -3,7 +3,7 @@
 //
 // # Layout
 //
-// Grants, memberships and interned names are blocks in an arena that the garbage
+// Grants, memberships and interned names are blocks in an arena (layout.go) that the garbage
 // collector does not scan, and refer to each other by 32-bit references. Hash
 // tables lead to them: names by text, grants by ID, and chains by (grantee, resource
 // pattern, action). A grantee is
@@ -34,7 +34,7 @@
 //
 // One writer and any number of readers run without locks. The writer fills a
 // block before it publishes the reference with an atomic store, and reuses a
-// block only after every reader that could have seen it has left (epoch.go).
+// block only after every reader that could have seen it has left (package allocator).
 // Every change carries its log index, so a reader can decide as of an index that
 // the writer has passed. Readers may be in other processes (shared.go), and count
 // their steps, so that a caller can bound or slice a query (budget.go).

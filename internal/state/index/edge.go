@@ -102,7 +102,7 @@ func (r *reader) walkEdgeNode(ref reference, walk *edgeWalk, visit liveEdgeVisit
 	for remaining := allItems &^ cachedItems; remaining != 0 && !walk.isStopped; remaining &= remaining - 1 {
 		position := bits.TrailingZeros64(remaining)
 		if ahead := position + prefetchedEdgeCount; node.height == 0 && remaining>>ahead&1 != 0 {
-			r.arena.prefetchBlock(nil, getNodeItems[edge](node)[ahead].memberships, cacheLineBytes)
+			r.arena.PrefetchBlock(nil, getNodeItems[edge](node)[ahead].memberships, cacheLineBytes)
 		}
 		if item, hasEnded := r.walkEdgeItem(node, position, walk, visit); hasEnded {
 			all.addEnding(item)

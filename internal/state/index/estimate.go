@@ -44,7 +44,7 @@ func (e Estimator) CountAscentSteps(member string) int {
 	space := acquireWorkspace()
 	defer space.releaseWorkspace()
 	space.ascent.clearStates()
-	return e.countSteps(func(r *reader) { r.measureDepth(r.findName(member), &space.ascent) })
+	return e.countSteps(func(r *reader) { nestingSearch{r}.measureDepth(r.findName(member), &space.ascent) })
 }
 
 // MayReachMember reports whether isTarget accepts member, a subject or a group key, or a group above it.

@@ -2,7 +2,6 @@ package index
 
 import (
 	"sync/atomic"
-	"unsafe"
 
 	"polaris.example/grantd/internal/model"
 )
@@ -27,8 +26,6 @@ type storedGrant struct {
 	// on its path. Index.excessUses has what does not fit. It belongs to the writer.
 	useCount uint8
 }
-
-const rootOffset = int(unsafe.Offsetof(storedGrant{}.useCount)) + 1
 
 type grantFlags uint8
 
@@ -56,28 +53,10 @@ func (g *storedGrant) getCreatedIndex() uint64 { return g.sequence >> model.Posi
 
 func (g *storedGrant) hasFlag(flag grantFlags) bool { return g.flags&flag != 0 }
 
-func (g *storedGrant) getRootBytes() []byte {
-	if g.rootLength == 0 {
-		return nil
-	}
-	return unsafe.Slice((*byte)(unsafe.Add(unsafe.Pointer(g), rootOffset)), g.rootLength)
-}
-
-// getRoot returns a string that is valid for as long as the grant's block.
-func (g *storedGrant) getRoot() string {
-	root := g.getRootBytes()
-	return unsafe.String(unsafe.SliceData(root), len(root))
-}
-
 func (g *storedGrant) getShape() model.Shape {
 	shape := model.Pattern{Text: g.getRoot(), HasWildcards: g.hasFlag(flagWildcards)}.GetShape()
 	shape.IsSubtree = g.hasFlag(flagSubtree)
 	return shape
-}
-
-// getLinks returns the links by descending distance.
-func (g *storedGrant) getLinks() []link {
-	return unsafe.Slice((*link)(unsafe.Add(unsafe.Pointer(g), -int(g.linkCount)*wordBytes)), g.linkCount)
 }
 
 // getPath returns the memberships that a delegation depends on.
@@ -85,12 +64,6 @@ func (g *storedGrant) getPath() []reference { return g.getReferences()[:g.pathLe
 
 // getRequestedNames returns the actions and the action sets that bound the links of a delegation, if it named a set.
 func (g *storedGrant) getRequestedNames() []reference { return g.getReferences()[g.pathLength:] }
-
-func (g *storedGrant) getReferences() []reference {
-	referenceCount := int(g.pathLength) + int(g.requestedCount)
-	offset := -getPrefixWords(int(g.linkCount), referenceCount) * wordBytes
-	return unsafe.Slice((*reference)(unsafe.Add(unsafe.Pointer(g), offset)), referenceCount)
-}
 
 // getPrefixWords returns the number of words in a block that precede its storedGrant.
 func getPrefixWords(linkCount, referenceCount int) int { return linkCount + (referenceCount+1)/2 }
@@ -100,14 +73,6 @@ func getLinkReference(grant reference, distance int) reference { return grant - 
 
 // getGrantReference takes the link at distance 0.
 func getGrantReference(firstLink reference) reference { return firstLink + 1 }
-
-func (l *link) getGrant() *storedGrant {
-	return (*storedGrant)(unsafe.Add(unsafe.Pointer(l), int(l.packed>>bucketHashBits+1)*wordBytes))
-}
-
-func (a *arena) getLink(ref reference) *link { return (*link)(a.getAddress(ref)) }
-
-func (a *arena) getGrant(ref reference) *storedGrant { return (*storedGrant)(a.getAddress(ref)) }
 
 // grantTable finds grants and memberships by ID.
 type grantTable struct {

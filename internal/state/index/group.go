@@ -2,9 +2,10 @@ package index
 
 import (
 	"sync/atomic"
-	"unsafe"
 
 	"github.com/cespare/xxhash/v2"
+
+	"polaris.example/grantd/internal/state/index/allocator"
 )
 
 // groupNode precedes the name of a group.
@@ -30,22 +31,18 @@ type groupNode struct {
 	isQueued, hasChanged, isReleased bool
 }
 
-const groupWords = reference(unsafe.Sizeof(groupNode{}) / wordBytes)
-
-func (a *arena) getGroup(name reference) *groupNode {
-	return (*groupNode)(a.getAddress(name - groupWords))
+func (a *arena) editGroup(name reference) *groupNode {
+	return allocator.MarkWritten(&a.Allocator, a.getGroup(name))
 }
-
-func (a *arena) editGroup(name reference) *groupNode { return markWritten(a, a.getGroup(name)) }
 
 // prefetchGroup prefetches a group's name, and its node without the signature.
 func (r *reader) prefetchGroup(name reference) {
-	r.arena.prefetchBlock(r.prefetches, name-groupWords+signatureWords, unsafe.Sizeof(groupNode{})-signatureBytes+uintptr(nameBytes))
+	r.arena.PrefetchBlock(r.prefetches, name-groupWords+signatureWords, uintptr(groupWords)*wordBytes-signatureBytes+uintptr(nameBytes))
 }
 
 // prefetchSignature prefetches the half of a group's signature that mayIntersect reads first.
 func (r *reader) prefetchSignature(name reference) {
-	r.arena.prefetchBlock(r.prefetches, name-groupWords+signatureWords/2, signatureBytes/2)
+	r.arena.PrefetchBlock(r.prefetches, name-groupWords+signatureWords/2, signatureBytes/2)
 }
 
 func (g *groupNode) initializeGroup(key string) {
@@ -74,13 +71,13 @@ func (x *Index) editMembership(ref reference, edit treeEdit) {
 	}
 	a.storeEdge(&group.subgroupEdges, edge{a.getGroup(memberName).hash, memberName, edited.memberships})
 	if edited.memberships == 0 {
-		x.updateAncestors(memberName, groupName)
+		filterWriter{x}.updateAncestors(memberName, groupName)
 		return
 	}
 	a.inheritHeightBounds(reference(members.Load()))
 	a.raiseHeightBounds(memberName, edited, a.graphStepCount+maxExactRaiseSteps)
 	if old.memberships == 0 {
-		x.propagateDescendants(memberName, groupName)
-		x.propagateNewEdge(memberName, groupName)
+		filterWriter{x}.propagateDescendants(memberName, groupName)
+		filterWriter{x}.propagateNewEdge(memberName, groupName)
 	}
 }

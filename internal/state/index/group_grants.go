@@ -17,56 +17,59 @@ func (x *Index) attachGroupTables() {
 	})
 }
 
-func (x *Index) findGroupPattern(grant *storedGrant, patternHash uint64) reference {
-	return x.groupPatterns.findEntry(patternHash, func(tree reference) bool {
-		return x.arena.getLink(x.arena.getFirstLink(tree)).getGrant().hasPatternOf(grant)
+// groupGrantWriter changes Index.groupPatterns and Index.groupChains.
+type groupGrantWriter struct{ *Index }
+
+func (w groupGrantWriter) findGroupPattern(grant *storedGrant, patternHash uint64) reference {
+	return w.groupPatterns.findEntry(patternHash, func(tree reference) bool {
+		return w.arena.getLink(w.arena.getFirstLink(tree)).getGrant().hasPatternOf(grant)
 	})
 }
 
-func (x *Index) findGroupChain(member *link, hash uint64) reference {
-	return x.groupChains.findEntry(hash, func(tree reference) bool {
-		first := x.arena.getLink(x.arena.getFirstLink(tree))
+func (w groupGrantWriter) findGroupChain(member *link, hash uint64) reference {
+	return w.groupChains.findEntry(hash, func(tree reference) bool {
+		first := w.arena.getLink(w.arena.getFirstLink(tree))
 		return first.name == member.name && first.getGrant().hasPatternOf(member.getGrant())
 	})
 }
 
 // addGroupGrant enters a group's new grant in the trees that span all groups.
-func (x *Index) addGroupGrant(ref reference) {
-	if !x.hasGroupGrants.Load() {
-		x.hasGroupGrants.Store(true)
+func (w groupGrantWriter) addGroupGrant(ref reference) {
+	if !w.hasGroupGrants.Load() {
+		w.hasGroupGrants.Store(true)
 	}
-	grant := x.arena.getGrant(ref)
-	patternHash := x.hasher.hashGrantPattern(grant)
-	old := x.findGroupPattern(grant, patternHash)
+	grant := w.arena.getGrant(ref)
+	patternHash := w.hasher.hashGrantPattern(grant)
+	old := w.findGroupPattern(grant, patternHash)
 	if old != 0 {
-		if !x.hasGroupChains(old, patternHash) {
-			x.editGroupChains(getGrantReference(old), patternHash, appendLink)
+		if !w.hasGroupChains(old, patternHash) {
+			w.editGroupChains(getGrantReference(old), patternHash, appendLink)
 		}
-		x.editGroupChains(ref, patternHash, appendLink)
+		w.editGroupChains(ref, patternHash, appendLink)
 	}
 	// A reader that finds several grants here finds their chains too.
-	x.groupPatterns.editTree(patternHash, old, getLinkReference(ref, 0), appendLink)
+	w.groupPatterns.editTree(patternHash, old, getLinkReference(ref, 0), appendLink)
 }
 
 // editGroupGrant applies edit to the trees that span all groups and have a published grant.
-func (x *Index) editGroupGrant(ref reference, patternHash uint64, edit treeEdit) {
-	old := x.findGroupPattern(x.arena.getGrant(ref), patternHash)
-	if x.hasGroupChains(old, patternHash) {
-		x.editGroupChains(ref, patternHash, edit)
+func (w groupGrantWriter) editGroupGrant(ref reference, patternHash uint64, edit treeEdit) {
+	old := w.findGroupPattern(w.arena.getGrant(ref), patternHash)
+	if w.hasGroupChains(old, patternHash) {
+		w.editGroupChains(ref, patternHash, edit)
 	}
-	x.groupPatterns.editTree(patternHash, old, getLinkReference(ref, 0), edit)
+	w.groupPatterns.editTree(patternHash, old, getLinkReference(ref, 0), edit)
 }
 
 // hasGroupChains takes a tree of groupPatterns.
-func (x *Index) hasGroupChains(tree reference, patternHash uint64) bool {
-	only := x.arena.getLink(tree)
-	return x.arena.getNode(tree) != nil || x.findGroupChain(only, x.hashLink(anyGranteeHash, patternHash, only)) != 0
+func (w groupGrantWriter) hasGroupChains(tree reference, patternHash uint64) bool {
+	only := w.arena.getLink(tree)
+	return w.arena.getNode(tree) != nil || w.findGroupChain(only, w.hashLink(anyGranteeHash, patternHash, only)) != 0
 }
 
-func (x *Index) editGroupChains(ref reference, patternHash uint64, edit treeEdit) {
-	for distance := range int(x.arena.getGrant(ref).linkCount) {
+func (w groupGrantWriter) editGroupChains(ref reference, patternHash uint64, edit treeEdit) {
+	for distance := range int(w.arena.getGrant(ref).linkCount) {
 		member := getLinkReference(ref, distance)
-		hash := x.hashLink(anyGranteeHash, patternHash, x.arena.getLink(member))
-		x.groupChains.editTree(hash, x.findGroupChain(x.arena.getLink(member), hash), member, edit)
+		hash := w.hashLink(anyGranteeHash, patternHash, w.arena.getLink(member))
+		w.groupChains.editTree(hash, w.findGroupChain(w.arena.getLink(member), hash), member, edit)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/state/index/allocator"
 )
 
 // recycleThreshold is the number of retired blocks at which the writer tries to free them.
@@ -22,7 +23,7 @@ const typicalNameBytes, typicalGrantBytes = 80, 120
 type Index struct {
 	*header
 	// ownReaders and cacheOwner tell the readers of this process from those of others.
-	ownReaders *readerShards
+	ownReaders *allocator.ReaderShards
 	cacheOwner uint64
 
 	arena         arena
@@ -56,29 +57,29 @@ type Index struct {
 }
 
 // New returns an empty index in the memory of this process alone.
-func New() *Index { return newIndex(&memory{}, &header{}) }
+func New() *Index { return newIndex(&allocator.Memory{}, &header{}) }
 
-func newIndex(regions *memory, zeroed *header) *Index {
+func newIndex(regions *allocator.Memory, zeroed *header) *Index {
 	x := &Index{
-		header: zeroed, ownReaders: &zeroed.readers.local, cacheOwner: localCacheOwner,
+		header: zeroed, ownReaders: &zeroed.readers.Local, cacheOwner: localCacheOwner,
 		reclaimedBefore: model.MinTime, excessUses: map[reference]int{}, lastCompletion: &stageCompletion{},
 	}
 	x.format = headerFormat
 	x.hasher = newHasher()
 	x.cascadeCount.Store(1)
 	x.expiries = expiryQueue{arena: &x.arena, pages: map[int64]*expiryPage{}}
-	x.writerBatch = Batch{index: x, allocateBlock: x.arena.allocateBlock}
+	x.writerBatch = Batch{index: x, allocateBlock: x.arena.AllocateBlock}
 	x.attachMemory(regions)
 	for _, empty := range x.listTables() {
 		empty.addFirstBuckets()
 	}
-	runtime.AddCleanup(x, (*memory).releaseRegions, regions)
+	runtime.AddCleanup(x, (*allocator.Memory).ReleaseRegions, regions)
 	return x
 }
 
 // attachMemory connects the parts of an index to each other. It writes to no region and not to the header.
-func (x *Index) attachMemory(regions *memory) {
-	x.arena.memory = regions
+func (x *Index) attachMemory(regions *allocator.Memory) {
+	x.arena.Memory = regions
 	x.names.attachTable(x, tableNames, typicalNameBytes, func(ref reference) uint64 { return uint64(x.arena.getName(ref).hash) })
 	x.chains.attachTable(x, tableChains, typicalGrantBytes, func(ref reference) uint64 { return uint64(x.arena.getLink(ref).packed) })
 	x.grants.attachGrants(x)
@@ -109,9 +110,13 @@ func (x *Index) Reserve(size Size) {
 func (x *Index) GetGrantCount() int { return int(x.grantCount.Load()) }
 
 // IsNearlyFull reports whether new grants must be refused, because an allocation beyond the arena's limit panics.
-// Free blocks do not count, since each serves only its own size class.
-func (x *Index) IsNearlyFull() bool {
-	x.arena.mutex.Lock()
-	defer x.arena.mutex.Unlock()
-	return x.arena.chunkCount > maxChunkCount-reservedChunkCount
+func (x *Index) IsNearlyFull() bool { return x.arena.IsNearlyFull() }
+
+// enterEpoch registers a reader, and returns the argument for leaveEpoch.
+func (x *Index) enterEpoch() *atomic.Int64 { return x.readers.EnterEpoch(x.ownReaders) }
+
+// leaveEpoch also keeps the index, and so its memory, from being released before the reader has finished.
+func (x *Index) leaveEpoch(readerCount *atomic.Int64) {
+	readerCount.Add(-1)
+	runtime.KeepAlive(x)
 }

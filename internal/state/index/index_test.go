@@ -268,7 +268,7 @@ func TestMemoryStaysFlatUnderChurn(t *testing.T) {
 			f.putViewerActions(fmt.Sprint("action", f.index/1000))
 			f.Reclaim(f.now, 100)
 		}
-		return f.arena.unused.start
+		return f.arena.GetUsage().FirstUnused
 	}
 	if before, after := runHours(2), runHours(8); after-before > 4096 {
 		t.Errorf("the arena grew from reference %#x to %#x at a constant number of grants", before, after)

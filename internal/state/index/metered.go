@@ -75,7 +75,7 @@ func (m Metered) CheckMembership(member, group string, at model.Horizon) *apierr
 	defer m.index.leaveEpoch(m.index.enterEpoch())
 	r := newFloorReader(m.index, at)
 	defer m.countSearch(&r)
-	return r.checkMembership(member, group)
+	return nestingSearch{&r}.checkMembership(member, group)
 }
 
 // OpenSnapshot is Index.OpenSnapshot. The snapshot reports each StepsPerSlice as it completes them, also within one search.

@@ -3,7 +3,6 @@ package index
 import (
 	"math"
 	"sync/atomic"
-	"unsafe"
 
 	"polaris.example/grantd/internal/model"
 )
@@ -28,14 +27,6 @@ type name struct {
 	hash        uint32
 }
 
-const nameBytes = int(unsafe.Sizeof(name{}))
-
-func (n *name) getText() string {
-	return unsafe.String((*byte)(unsafe.Add(unsafe.Pointer(n), nameBytes)), n.textLength)
-}
-
-func (a *arena) getName(ref reference) *name { return (*name)(a.getAddress(ref)) }
-
 // getNamePrefixWords returns the number of words in a block that precede its name.
 func getNamePrefixWords(text string) reference {
 	if _, isGroup := model.ParseGroupKey(text); isGroup {
@@ -59,10 +50,10 @@ func (x *Index) findName(text string, hash uint64) reference {
 func (x *Index) acquireName(text string, hash uint64) reference {
 	ref := x.findName(text, hash)
 	if ref == 0 {
-		ref = x.arena.allocateBlock(getNameBlockBytes(text)) + getNamePrefixWords(text)
+		ref = x.arena.AllocateBlock(getNameBlockBytes(text)) + getNamePrefixWords(text)
 		created := x.arena.getName(ref)
 		created.textLength, created.hash, created.unrevokedUntil = uint16(len(text)), uint32(hash), math.MinInt64
-		copy(unsafe.Slice((*byte)(unsafe.Add(unsafe.Pointer(created), nameBytes)), len(text)), text)
+		created.setText(text)
 		if _, created.isGroup = model.ParseGroupKey(text); created.isGroup {
 			x.arena.getGroup(ref).initializeGroup(text)
 		}
@@ -85,5 +76,5 @@ func (x *Index) releaseName(ref reference) {
 	}
 	x.names.replaceEntry(ref, 0)
 	released.revocations.retireList(&x.arena)
-	x.arena.retireBlock(ref-getNamePrefixWords(released.getText()), getNameBlockBytes(released.getText()))
+	x.arena.RetireBlock(ref-getNamePrefixWords(released.getText()), getNameBlockBytes(released.getText()))
 }

@@ -3,6 +3,7 @@ package index
 import (
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/state/index/allocator"
 )
 
 // The height of a group is the number of groups on the longest path of live memberships that ends at it. Each
@@ -22,12 +23,12 @@ func (a *arena) raiseHeightBounds(member reference, parent edge, lastExactStep i
 	bound, group := a.getGroup(member).heightBound, a.getGroup(parent.group)
 	sequence := a.getLink(a.getFirstLink(parent.memberships)).getGrant().sequence
 	for node := a.getNode(reference(group.subgroups.Load())); node != nil; node = a.getNode(node.getChild(a.findChild(node, sequence))) {
-		markWritten(a, node).heightBound = max(node.heightBound, bound)
+		allocator.MarkWritten(&a.Allocator, node).heightBound = max(node.heightBound, bound)
 	}
 	if group.heightBound > bound || group.heightBound == maxHeightBound {
 		return
 	}
-	markWritten(a, group).heightBound = min(bound+1, maxHeightBound)
+	allocator.MarkWritten(&a.Allocator, group).heightBound = min(bound+1, maxHeightBound)
 	if a.graphStepCount > lastExactStep {
 		group.heightBound = maxHeightBound
 	}
@@ -44,53 +45,56 @@ func (a *arena) inheritHeightBounds(tree reference) {
 			continue
 		}
 		if first := a.getNode(node.getChild(0)); first != nil {
-			markWritten(a, node).heightBound = first.heightBound
+			allocator.MarkWritten(&a.Allocator, node).heightBound = first.heightBound
 		} else {
-			markWritten(a, node).heightBound = a.getGroup(a.getLink(node.getChild(0)).getGrant().subject).heightBound
+			allocator.MarkWritten(&a.Allocator, node).heightBound = a.getGroup(a.getLink(node.getChild(0)).getGrant().subject).heightBound
 		}
 	}
 }
 
+// nestingSearch finds whether a new membership would close a cycle or exceed a limit.
+type nestingSearch struct{ *reader }
+
 // lowerHeightBound returns a bound of a group's height, which is below height unless the group reaches that.
-func (r *reader) lowerHeightBound(name reference, height int) int {
-	group := r.arena.getGroup(name)
+func (s nestingSearch) lowerHeightBound(name reference, height int) int {
+	group := s.arena.getGroup(name)
 	if height > 1 && int(group.heightBound) >= height {
-		bound := 1 + r.lowerTreeBound(reference(group.subgroups.Load()), height-1)
-		markWritten(r.arena, group).heightBound = min(group.heightBound, uint8(bound))
+		bound := 1 + s.lowerTreeBound(reference(group.subgroups.Load()), height-1)
+		allocator.MarkWritten(&s.arena.Allocator, group).heightBound = min(group.heightBound, uint8(bound))
 	}
 	return int(group.heightBound)
 }
 
 // lowerTreeBound is lowerHeightBound for the highest of a tree of subgroups.
-func (r *reader) lowerTreeBound(tree reference, height int) (bound int) {
+func (s nestingSearch) lowerTreeBound(tree reference, height int) (bound int) {
 	if tree == 0 {
 		return 0
 	}
-	r.meter.countStep()
-	node := r.arena.getNode(tree)
+	s.meter.countStep()
+	node := s.arena.getNode(tree)
 	if node == nil {
-		membership := r.arena.getLink(tree)
+		membership := s.arena.getLink(tree)
 		member := membership.getGrant().subject
-		if int(r.arena.getGroup(member).heightBound) >= height && !r.hasLiveLink(r.findMemberships(member, membership.name)) {
+		if int(s.arena.getGroup(member).heightBound) >= height && !s.hasLiveLink(s.findMemberships(member, membership.name)) {
 			return 0
 		}
-		return r.lowerHeightBound(member, height)
+		return s.lowerHeightBound(member, height)
 	}
 	if int(node.heightBound) >= height {
 		for position := 0; position < int(node.childCount) && bound < height; position++ {
-			bound = max(bound, r.lowerTreeBound(node.getChild(position), height))
+			bound = max(bound, s.lowerTreeBound(node.getChild(position), height))
 		}
 		if bound < height {
-			markWritten(r.arena, node).heightBound = uint8(bound)
+			allocator.MarkWritten(&s.arena.Allocator, node).heightBound = uint8(bound)
 		}
 	}
 	return int(node.heightBound)
 }
 
-func (r *reader) checkMembership(member, group string) *apierror.Error {
-	memberRef, groupRef := r.findName(member), r.findName(model.GetGroupKey(group))
+func (s nestingSearch) checkMembership(member, group string) *apierror.Error {
+	memberRef, groupRef := s.findName(member), s.findName(model.GetGroupKey(group))
 	memberName, isGroup := model.ParseGroupKey(member)
-	if !r.hasLiveLink(r.findMemberships(memberRef, groupRef)) && r.isAtGroupLimit(memberRef) {
+	if !s.hasLiveLink(s.findMemberships(memberRef, groupRef)) && s.isAtGroupLimit(memberRef) {
 		return apierror.NewForField(apierror.LimitExceeded, "group",
 			"%s is already a direct member of %d groups, which is the limit", model.Quote(memberName), model.MaxDirectGroups)
 	}
@@ -100,13 +104,13 @@ func (r *reader) checkMembership(member, group string) *apierror.Error {
 	space := acquireWorkspace()
 	defer space.releaseWorkspace()
 	space.ascent.clearStates()
-	depth := int(r.measureDepth(groupRef, &space.ascent))
+	depth := int(s.measureDepth(groupRef, &space.ascent))
 	if _, isUnreached := space.ascent.getState(memberRef); memberName == group || !isUnreached {
 		return apierror.NewForField(apierror.FailedPrecondition, "member_group",
 			"adding %s to %s would form a cycle: a group cannot contain itself", model.Quote(memberName), model.Quote(group))
 	}
 	nestedDepth := model.MaxGroupDepth
-	for r.reachesHeight(memberRef, nestedDepth+1-depth) {
+	for s.reachesHeight(memberRef, nestedDepth+1-depth) {
 		nestedDepth++
 	}
 	if nestedDepth > model.MaxGroupDepth {
@@ -117,13 +121,13 @@ func (r *reader) checkMembership(member, group string) *apierror.Error {
 }
 
 // reachesHeight takes 0 for a group without memberships.
-func (r *reader) reachesHeight(group reference, height int) bool {
-	return height <= 1 || group != 0 && r.lowerHeightBound(group, height) >= height
+func (s nestingSearch) reachesHeight(group reference, height int) bool {
+	return height <= 1 || group != 0 && s.lowerHeightBound(group, height) >= height
 }
 
 // measureDepth returns the number of groups on the longest path that starts at group, and
 // records it in the state of each group reached. A group of 0 has no memberships.
-func (r *reader) measureDepth(group reference, states *groupStates) uint8 {
+func (s nestingSearch) measureDepth(group reference, states *groupStates) uint8 {
 	if group == 0 {
 		return 1
 	}
@@ -132,8 +136,8 @@ func (r *reader) measureDepth(group reference, states *groupStates) uint8 {
 		return state.depth
 	}
 	depth := uint8(1)
-	r.walkLiveEdges(&r.arena.getName(group).edges, func(parent *edge, _ rank) bool {
-		depth = max(depth, 1+r.measureDepth(parent.group, states))
+	s.walkLiveEdges(&s.arena.getName(group).edges, func(parent *edge, _ rank) bool {
+		depth = max(depth, 1+s.measureDepth(parent.group, states))
 		return true
 	})
 	state, _ = states.getState(group)
@@ -141,10 +145,10 @@ func (r *reader) measureDepth(group reference, states *groupStates) uint8 {
 	return depth
 }
 
-func (r *reader) isAtGroupLimit(member reference) bool {
+func (s nestingSearch) isAtGroupLimit(member reference) bool {
 	groupCount := 0
-	if member != 0 && r.arena.getName(member).edges.getLength(r.arena) >= model.MaxDirectGroups {
-		r.walkLiveEdges(&r.arena.getName(member).edges, func(*edge, rank) bool {
+	if member != 0 && s.arena.getName(member).edges.getLength(s.arena) >= model.MaxDirectGroups {
+		s.walkLiveEdges(&s.arena.getName(member).edges, func(*edge, rank) bool {
 			groupCount++
 			return true
 		})

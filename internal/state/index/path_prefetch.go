@@ -2,7 +2,6 @@ package index
 
 import (
 	"math/bits"
-	"unsafe"
 )
 
 // maxPrefetchedPathLength is the number of memberships up to which a path is prefetched.
@@ -24,7 +23,7 @@ func (r *reader) prefetchPaths(paths []pathPrefetch) {
 		for position := range paths {
 			paths[position].selectEdges(r)
 		}
-		r.prefetches.issuePrefetches()
+		r.prefetches.IssuePrefetches()
 		continuedCount := 0
 		for position := range paths {
 			if paths[position].followFirstEdge(r) {
@@ -33,11 +32,11 @@ func (r *reader) prefetchPaths(paths []pathPrefetch) {
 			}
 		}
 		paths = paths[:continuedCount]
-		r.prefetches.issuePrefetches()
+		r.prefetches.IssuePrefetches()
 		for position := range paths {
-			r.arena.getName(paths[position].member).edges.prefetchRoot(r, wordBytes+unsafe.Sizeof(edge{}))
+			r.arena.getName(paths[position].member).edges.prefetchRoot(r, wordBytes+edgeBytes)
 		}
-		r.prefetches.issuePrefetches()
+		r.prefetches.IssuePrefetches()
 	}
 }
 
@@ -61,12 +60,12 @@ func (p *pathPrefetch) followFirstEdge(r *reader) bool {
 		if p.hasSeveralEdges() && !p.candidates.mayBeAbove(r.arena, next) {
 			continue
 		}
-		r.arena.prefetchBlock(r.prefetches, next.memberships, cacheLineBytes)
+		r.arena.PrefetchBlock(r.prefetches, next.memberships, cacheLineBytes)
 		if next.group == p.candidates.first {
 			return false
 		}
 		p.member = next.group
-		r.prefetches.addLine(unsafe.Pointer(r.arena.getGroup(next.group)))
+		r.arena.getGroup(next.group).prefetchFirstLine(r.prefetches)
 		r.prefetchGroup(next.group)
 		return true
 	}

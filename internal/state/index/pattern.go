@@ -5,11 +5,11 @@ import (
 	"encoding/binary"
 	"hash/maphash"
 	"math/bits"
-	"unsafe"
 
 	"github.com/zeebo/xxh3"
 
 	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/state/index/allocator"
 )
 
 // hasher has a seed, which keeps callers from choosing colliding keys. No result depends on it.
@@ -118,7 +118,7 @@ func loadPaddedWord(text string, offset int) uint64 {
 		return binary.LittleEndian.Uint64(padded[:])
 	}
 	start := min(offset, len(text)-wordBytes)
-	return binary.LittleEndian.Uint64(unsafe.Slice(unsafe.StringData(text), len(text))[start:]) >> (8 * (offset - start))
+	return binary.LittleEndian.Uint64(aliasAsBytes(text)[start:]) >> (8 * (offset - start))
 }
 
 // getSegments returns the segments in [start, end).
@@ -147,7 +147,7 @@ func countTemplate(a *arena, templates *sortedList[template], shape model.Shape,
 		templates.putElement(a, compare, template{shape, classes, 1})
 		return
 	}
-	markWritten(a, found).useCount += uint32(delta)
+	allocator.MarkWritten(&a.Allocator, found).useCount += uint32(delta)
 	if found.useCount == 0 {
 		templates.deleteElement(a, compare)
 	} else if classes&^found.classes != 0 {

@@ -3,9 +3,9 @@ package index
 import (
 	"math/bits"
 	"sync/atomic"
-	"unsafe"
 
 	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/state/index/allocator"
 )
 
 // patternTrie leads from a path to the stored patterns that may cover it. It has a node for each prefix of a
@@ -31,15 +31,13 @@ type trieNode struct {
 	children, patterns sortedList[template]
 }
 
-const trieNodeBytes = int(unsafe.Sizeof(trieNode{}))
-
 func (t *patternTrie) attachPatterns(x *Index) {
 	t.hasher, t.patternHeader = &x.hasher, &x.patternHeader
 	t.entries.attachTable(x, tableTrie, uintptr(trieNodeBytes), func(ref reference) uint64 { return uint64(t.getNode(ref).hash) })
 }
 
 func (t *patternTrie) getNode(ref reference) *trieNode {
-	return (*trieNode)(t.entries.arena.getAddress(ref))
+	return (*trieNode)(t.entries.arena.GetAddress(ref))
 }
 
 func (t *patternTrie) findNode(hash uint64) reference {
@@ -87,7 +85,7 @@ func (t *patternTrie) countWildcardPattern(grant *storedGrant, delta int) {
 	setBit(&t.prefixDepths, bits.TrailingZeros64(runStarts))
 	for runStarts != 0 {
 		ref := t.findOrAddNode(t.hasher.newPatternKey(&root, getNextPrefix()).hash)
-		node := markWritten(blocks, t.getNode(ref))
+		node := allocator.MarkWritten(&blocks.Allocator, t.getNode(ref))
 		runStarts &= runStarts - 1
 		if runStarts != 0 {
 			countTemplate(blocks, &node.children, getNextPrefix(), 0, delta)
@@ -96,7 +94,7 @@ func (t *patternTrie) countWildcardPattern(grant *storedGrant, delta int) {
 		}
 		if node.children.isEmpty() && node.patterns.isEmpty() {
 			t.entries.replaceEntry(ref, 0)
-			blocks.retireBlock(ref, trieNodeBytes)
+			blocks.RetireBlock(ref, trieNodeBytes)
 		}
 	}
 }
@@ -104,7 +102,7 @@ func (t *patternTrie) countWildcardPattern(grant *storedGrant, delta int) {
 func (t *patternTrie) findOrAddNode(hash uint64) reference {
 	ref := t.findNode(hash)
 	if ref == 0 {
-		ref = t.entries.arena.allocateBlock(trieNodeBytes)
+		ref = t.entries.arena.AllocateBlock(trieNodeBytes)
 		t.getNode(ref).hash = uint32(hash)
 		t.entries.insertEntry(hash, ref)
 	}

@@ -115,10 +115,10 @@ func (x *Index) Reclaim(floor model.Time, budget int) {
 	x.versions.advanceFloor(floor, x.actionSetIndex.Load())
 	x.versions.discardRenewals(&x.grants, budget)
 	x.discardActionChanges(budget)
-	x.propagateAncestors(propagationStepsPerReclaim)
+	filterWriter{x}.propagateAncestors(propagationStepsPerReclaim)
 	x.heldNames = releaseLast(x.heldNames, budget, x.releaseName)
 	x.droppedGrants = releaseLast(x.droppedGrants, budget, x.releaseGrant)
-	x.arena.recycleBlocks(&x.readers, 1)
+	x.arena.RecycleBlocks(&x.readers, 1)
 }
 
 // releaseLast calls release for up to count references, and returns the others.
@@ -144,7 +144,7 @@ func (x *Index) removeGrant(ref reference) {
 	x.editTrees(ref, removeLink)
 	x.grantCount.Add(-1)
 	x.releaseGrant(ref)
-	x.arena.recycleBlocks(&x.readers, recycleThreshold)
+	x.arena.RecycleBlocks(&x.readers, recycleThreshold)
 }
 
 // acquireGrant counts one more grant that depends on id. It returns 0 if id is not stored.
@@ -193,5 +193,5 @@ func (x *Index) releaseGrant(ref reference) {
 	x.releaseGrant(grant.parent)
 	x.arena.retireRenewals(grant.expiry.Load())
 	prefixWords := getPrefixWords(int(grant.linkCount), len(grant.getReferences()))
-	x.arena.retireBlock(ref-reference(prefixWords), prefixWords*wordBytes+rootOffset+int(grant.rootLength))
+	x.arena.RetireBlock(ref-reference(prefixWords), prefixWords*wordBytes+rootOffset+int(grant.rootLength))
 }

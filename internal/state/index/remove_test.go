@@ -30,7 +30,7 @@ func TestNewGrantsReuseTheMemoryOfRemovedOnes(t *testing.T) {
 		}
 		x.Reclaim(model.Time(round)*model.Time(time.Hour), grantCount)
 		// Each chunk is twice the previous one.
-		if chunkCount := x.arena.chunkCount; round == 0 {
+		if chunkCount := x.arena.GetUsage().ChunkCount; round == 0 {
 			firstChunkCount = chunkCount
 		} else if chunkCount > firstChunkCount+1 {
 			t.Fatalf("the arena has %d chunks after round %d, and had %d after the first", chunkCount, round, firstChunkCount)

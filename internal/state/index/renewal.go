@@ -3,7 +3,8 @@ package index
 import (
 	"sync/atomic"
 	"time"
-	"unsafe"
+
+	"polaris.example/grantd/internal/state/index/allocator"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
@@ -17,13 +18,6 @@ type renewal struct {
 	previous atomic.Int64
 }
 
-const renewalBytes = int(unsafe.Sizeof(renewal{}))
-
-// getRenewal decodes a negative storedGrant.expiry.
-func (a *arena) getRenewal(expiry int64) *renewal {
-	return (*renewal)(a.getAddress(reference(-expiry)))
-}
-
 // pushRenewal makes the zeroed block at ref the newest version of a grant's expiry.
 func (a *arena) pushRenewal(grant *storedGrant, ref reference, index uint64, expiresAt model.Time) {
 	added := a.getRenewal(-int64(ref))
@@ -34,7 +28,7 @@ func (a *arena) pushRenewal(grant *storedGrant, ref reference, index uint64, exp
 
 func (a *arena) retireRenewals(expiry int64) {
 	for ; expiry < 0; expiry = a.getRenewal(expiry).previous.Load() {
-		a.retireBlock(reference(-expiry), renewalBytes)
+		a.RetireBlock(reference(-expiry), renewalBytes)
 	}
 }
 
@@ -67,7 +61,7 @@ func (x *Index) Renew(id model.ID, index uint64, expiresAt model.Time) {
 	if ref == 0 || expiresAt <= x.arena.getLatestExpiry(x.arena.getGrant(ref)) {
 		return
 	}
-	grant, version := x.arena.editGrant(ref), x.arena.allocateBlock(renewalBytes)
+	grant, version := x.arena.editGrant(ref), x.arena.AllocateBlock(renewalBytes)
 	x.expiries.removeGrant(ref)
 	x.arena.pushRenewal(grant, version, index, expiresAt)
 	x.expiries.pushGrant(ref)
@@ -75,7 +69,7 @@ func (x *Index) Renew(id model.ID, index uint64, expiresAt model.Time) {
 	x.editTrees(ref, refreshLink)
 	x.versions.renewals = append(x.versions.renewals, queuedRenewal{grant.sequence, index, version})
 	x.versions.discardRenewals(&x.grants, 2) // Reclaim alone could fall behind.
-	x.arena.recycleBlocks(&x.readers, recycleThreshold)
+	x.arena.RecycleBlocks(&x.readers, recycleThreshold)
 }
 
 // MayBeRenewed reports whether decision, the answer to query in interval, may be a denial because of an end after
@@ -140,7 +134,7 @@ func (w *versionWindow) discardRenewals(grants *grantTable, budget int) {
 	for ; len(w.renewals) > 0 && w.renewals[0].index <= w.oldestIndex && budget > 0; w.renewals = w.renewals[1:] {
 		budget--
 		if oldest := w.renewals[0]; grants.findSequence(oldest.sequence) != 0 {
-			blocks.retireRenewals(markWritten(blocks, blocks.getRenewal(-int64(oldest.version))).previous.Swap(0))
+			blocks.retireRenewals(allocator.MarkWritten(&blocks.Allocator, blocks.getRenewal(-int64(oldest.version))).previous.Swap(0))
 		}
 	}
 }

@@ -3,7 +3,8 @@ package index
 import (
 	"cmp"
 	"sync/atomic"
-	"unsafe"
+
+	"polaris.example/grantd/internal/state/index/allocator"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
@@ -33,7 +34,7 @@ type reader struct {
 	// firstDescentSteps is the constant, except in tests.
 	firstDescentSteps int
 	// prefetches is nil except during the passes over a batch.
-	prefetches *prefetchQueue
+	prefetches *allocator.PrefetchQueue
 	// isFuture is set if interval is in the future. The reader then stores nothing in the caches, which serve the present.
 	isFuture bool
 }
@@ -240,8 +241,6 @@ func (r *reader) rankGrant(grant *storedGrant, expiresAt model.Time, required *c
 	return rankUncertain
 }
 
-const scanResultWords = unsafe.Sizeof(scanResult{}) / wordBytes
-
 // During a store, the remainder of a scanCache's version by cacheOwnerCount names the process that stores. Otherwise it is 0.
 const (
 	localCacheOwner         = 1
@@ -263,7 +262,7 @@ type scanCache struct {
 
 func (c *scanCache) loadResult(result *scanResult, emptyVersion uint64) bool {
 	version := c.version.Load()
-	words := (*[scanResultWords]uint64)(unsafe.Pointer(result))
+	words := result.getWords()
 	for position := range words {
 		words[position] = c.words[position].Load()
 	}
@@ -284,7 +283,7 @@ func (c *scanCache) storeResult(result *scanResult, x *Index) {
 	if !c.version.CompareAndSwap(storedVersion, version+x.cacheOwner) {
 		return
 	}
-	for position, word := range (*[scanResultWords]uint64)(unsafe.Pointer(result)) {
+	for position, word := range result.getWords() {
 		if c.words[position].Load() != word {
 			c.words[position].Store(word)
 		}

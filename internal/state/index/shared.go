@@ -4,16 +4,15 @@ import (
 	"fmt"
 	"runtime"
 	"sync/atomic"
-	"unsafe"
 
 	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/state/index/allocator"
 )
 
 // A SharedMemory has the header, the chunks and the tables at fixed offsets, each with room for its largest
 // size. A reader thus knows every address in advance, and needs no message when the index grows.
 const (
-	firstChunkOffset = hugePageBytes
-	firstTableOffset = firstChunkOffset + maxChunkCount*maxChunkBytes
+	firstTableOffset = allocator.SharedEndOffset
 	maxTableBytes    = cacheLineBytes << bucketHashBits
 
 	// SharedMemoryBytes is the size of a SharedMemory, 56 GiB. It is address space: only the pages in use take memory.
@@ -31,21 +30,12 @@ const (
 	tableCount
 )
 
-// SharedMemory is a mapping of SharedMemoryBytes that other processes can map too. Package sharedmemory implements it.
-type SharedMemory interface {
-	GetBytes() []byte
-	// RequestHugePage tries to back the 2 MiB from offset on with one page. It changes no content.
-	RequestHugePage(offset int64)
-	// Release ends this process's use of the memory.
-	Release()
-}
-
-// headerFormat tells an index from other memory. It is no version: a reader must run the writer's executable.
-const headerFormat = 0x6772616e7464<<16 | uint64(unsafe.Sizeof(header{}))
+// SharedMemory is a mapping of SharedMemoryBytes that other processes can map too.
+type SharedMemory = allocator.SharedMemory
 
 // header has all that a reader needs besides the arena and the buckets. It holds no pointers.
 type header struct {
-	readers epochs
+	readers allocator.Epochs
 	contentHeader
 	format uint64
 	// externalGeneration counts the calls of ResetExternalReaders.
@@ -77,28 +67,24 @@ type contentHeader struct {
 // NewShared returns an empty index in zeroed memory, which other processes can pass to OpenReader.
 // The index releases the memory when it becomes unreachable, which does not affect those processes.
 func NewShared(shared SharedMemory) *Index {
-	regions := &memory{shared: shared}
-	return newIndex(regions, (*header)(regions.getSharedAddress(0)))
+	regions := &allocator.Memory{Shared: shared}
+	return newIndex(regions, (*header)(regions.GetSharedAddress(0)))
 }
 
 // GetSharedMemory returns the argument of NewShared, or nil for an index from New. Any goroutine may call it.
-func (x *Index) GetSharedMemory() SharedMemory { return x.arena.memory.shared }
+func (x *Index) GetSharedMemory() SharedMemory { return x.arena.Memory.Shared }
 
 // ResetExternalReaders releases what killed readers held. Any goroutine may call it, but only while
 // every process that has passed this index to OpenReader has exited. A paused process has not.
 func (x *Index) ResetExternalReaders() {
 	defer runtime.KeepAlive(x)
 	x.externalGeneration.Add(1)
-	x.readers.external.resetCounts()
+	x.readers.External.ResetCounts()
 }
 
 // GetRetiredBytes returns the memory that is no longer in use and not yet free. It grows for as
 // long as a reader is paused inside a check. Any goroutine may call it.
-func (x *Index) GetRetiredBytes() int64 {
-	x.arena.mutex.Lock()
-	defer x.arena.mutex.Unlock()
-	return x.arena.retiredWordCount * wordBytes
-}
+func (x *Index) GetRetiredBytes() int64 { return x.arena.GetUsage().RetiredBytes }
 
 // Reader decides checks from the index of another process. It may be paused or killed at any instruction.
 // The writer has to tell it which horizons have been reached. It is safe for concurrent use.
@@ -113,20 +99,18 @@ func OpenReader(shared SharedMemory) (*Reader, error) {
 	if size := int64(len(shared.GetBytes())); size != SharedMemoryBytes {
 		return nil, fmt.Errorf("the shared memory of the check index has %d bytes, expected %d", size, SharedMemoryBytes)
 	}
-	regions := &memory{shared: shared}
-	x := &Index{header: (*header)(regions.getSharedAddress(0))}
+	regions := &allocator.Memory{Shared: shared}
+	x := &Index{header: (*header)(regions.GetSharedAddress(0))}
 	if x.format != headerFormat {
 		return nil, fmt.Errorf("the shared memory of the check index has format %#x, expected %#x", x.format, headerFormat)
 	}
-	x.ownReaders = &x.readers.external
+	x.ownReaders = &x.readers.External
 	x.cacheOwner = x.getExternalCacheOwner()
 	x.attachMemory(regions)
-	for number := range x.arena.chunks {
-		x.arena.chunks[number] = regions.getSharedAddress(getSharedOffset(reference(number) << chunkBits))
-	}
+	x.arena.AttachSharedChunks()
 	for _, attached := range x.listTables() {
 		for segment := range attached.segments {
-			attached.segments[segment] = regions.getSharedAddress(attached.getSharedOffset(1 << segment >> 1))
+			attached.segments[segment] = regions.GetSharedAddress(attached.getSharedOffset(1 << segment >> 1))
 		}
 	}
 	return &Reader{x}, nil

@@ -292,7 +292,7 @@ func BenchmarkDecideShared(b *testing.B) {
 			x := newSharedIndex(b)
 			f := &fixture{Index: openSecondMapping(b, x).index, index: uint64(*benchmarkGrantCount), now: startTime}
 			if !hasHugePages {
-				x.arena.memory.shared = smallPageMemory{x.GetSharedMemory()}
+				x.arena.Memory.Shared = smallPageMemory{x.GetSharedMemory()}
 			}
 			for n := range *benchmarkGrantCount {
 				record, _ := getTypicalRecord(n)

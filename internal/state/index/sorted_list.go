@@ -29,7 +29,7 @@ type listBranch[T any] struct {
 // comparison returns a negative number for an element before the one searched for, and a positive one for an element after it.
 type comparison[T any] func(element *T) int
 
-func (a *arena) getListNode(ref reference) *listNode { return (*listNode)(a.getAddress(ref)) }
+func (a *arena) getListNode(ref reference) *listNode { return (*listNode)(a.GetAddress(ref)) }
 
 func getNodeItems[Item any](node *listNode) []Item {
 	return unsafe.Slice((*Item)(unsafe.Add(unsafe.Pointer(node), wordBytes)), node.length)
@@ -88,7 +88,7 @@ func (l *sortedList[T]) getShortList(a *arena) []T {
 
 func (l *sortedList[T]) prefetchRoot(r *reader, size uintptr) {
 	if root := l.getRoot(); root != 0 {
-		r.arena.prefetchBlock(r.prefetches, root, size)
+		r.arena.PrefetchBlock(r.prefetches, root, size)
 	}
 }
 
@@ -156,7 +156,7 @@ func (l *sortedList[T]) editList(a *arena, compare comparison[T], inserted []T) 
 	}
 	for root != 0 && a.getListNode(root).height > 0 && a.getListNode(root).length == 1 {
 		child := getNodeItems[listBranch[T]](a.getListNode(root))[0].child
-		a.retireBlock(root, getListNodeBytes[listBranch[T]](1))
+		a.RetireBlock(root, getListNodeBytes[listBranch[T]](1))
 		root = child
 	}
 	l.root.Store(uint32(root))
@@ -192,7 +192,7 @@ func spliceListNode[Item any](a *arena, ref reference, start, end int, inserted 
 	old := getNodeItems[Item](node)
 	items := make([]Item, 0, maxListNodeLength+1)
 	items = append(append(append(items, old[:start]...), inserted...), old[end:]...)
-	defer a.retireBlock(ref, getListNodeBytes[Item](len(old)))
+	defer a.RetireBlock(ref, getListNodeBytes[Item](len(old)))
 	if len(items) <= maxListNodeLength {
 		return newListNode(a, node.height, items), 0
 	}
@@ -204,7 +204,7 @@ func newListNode[Item any](a *arena, height uint32, items []Item) reference {
 	if len(items) == 0 {
 		return 0
 	}
-	ref := a.allocateBlock(getListNodeBytes[Item](len(items)))
+	ref := a.AllocateBlock(getListNodeBytes[Item](len(items)))
 	*a.getListNode(ref) = listNode{uint32(len(items)), height}
 	copy(getNodeItems[Item](a.getListNode(ref)), items)
 	return ref
@@ -228,11 +228,11 @@ func (l *sortedList[T]) retireList(a *arena) {
 func retireListNode[T any](a *arena, ref reference) {
 	node := a.getListNode(ref)
 	if node.height == 0 {
-		a.retireBlock(ref, getListNodeBytes[T](int(node.length)))
+		a.RetireBlock(ref, getListNodeBytes[T](int(node.length)))
 		return
 	}
 	for _, branch := range getNodeItems[listBranch[T]](node) {
 		retireListNode[T](a, branch.child)
 	}
-	a.retireBlock(ref, getListNodeBytes[listBranch[T]](int(node.length)))
+	a.RetireBlock(ref, getListNodeBytes[listBranch[T]](int(node.length)))
 }

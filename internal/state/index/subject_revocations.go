@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/state/index/allocator"
 )
 
 // sweptRevocationsPerWrite exceeds the one revocation that a write adds, so a sweep keeps up with any subject.
@@ -49,7 +50,7 @@ func (a *arena) findSubjectRevokedIndex(grant *storedGrant) uint64 {
 func (a *arena) retainRevocation(grant *storedGrant) {
 	neededUntil := &a.editName(grant.subject).unrevokedUntil
 	if revocation := a.findCoveringRevocation(grant); revocation != nil {
-		neededUntil = markWritten(a, &revocation.neededUntil)
+		neededUntil = allocator.MarkWritten(&a.Allocator, &revocation.neededUntil)
 	}
 	*neededUntil = max(*neededUntil, a.getLatestExpiry(grant))
 }
@@ -74,7 +75,7 @@ func (x *Index) RevokeSubject(subject string, index uint64, through model.ID) {
 	if grantee.hasDelegated {
 		x.cascadeCount.Add(1)
 	}
-	x.arena.recycleBlocks(&x.readers, recycleThreshold)
+	x.arena.RecycleBlocks(&x.readers, recycleThreshold)
 }
 
 // sweepRevocations drops those of the next few revocations whose grants are reclaimed, and returns where it stopped.

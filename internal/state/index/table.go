@@ -4,6 +4,8 @@ import (
 	"math/bits"
 	"sync/atomic"
 	"unsafe"
+
+	"polaris.example/grantd/internal/state/index/allocator"
 )
 
 const (
@@ -69,13 +71,16 @@ func (t *table) reserveBuckets(entryCount uint64) {
 	for first := uint32(firstBucketCount); first < bucketCount; first *= 2 {
 		t.addSegment(first)
 	}
-	t.arena.memory.prepareRange(t.getSharedOffset(firstBucketCount), (int64(bucketCount)-firstBucketCount)*cacheLineBytes)
+	t.arena.Memory.PrepareRange(t.getSharedOffset(firstBucketCount), (int64(bucketCount)-firstBucketCount)*cacheLineBytes)
 	t.bucketCount.Store(max(bucketCount, t.bucketCount.Load()))
 }
 
 // addSegment allocates the segment that starts at bucket number first, which is 0 or a power of two.
 func (t *table) addSegment(first uint32) {
-	setAddress(&t.segments[bits.Len32(first)], t.arena.memory.allocateRegion(t.getSharedOffset(first), int(max(first, 1))*cacheLineBytes))
+	allocator.SetAddress(
+		&t.segments[bits.Len32(first)],
+		t.arena.Memory.AllocateRegion(t.getSharedOffset(first), int(max(first, 1))*cacheLineBytes),
+	)
 }
 
 func getTag(hash uint64) uint8 { return max(uint8(hash>>56), 1) }
@@ -130,7 +135,7 @@ func (t *table) getOverflow(b *bucket) *bucket {
 	if next == 0 {
 		return nil
 	}
-	return (*bucket)(t.arena.getAddress(next))
+	return (*bucket)(t.arena.GetAddress(next))
 }
 
 // findEntry returns the entry with this hash that isMatch accepts, or 0.
@@ -151,21 +156,21 @@ func (t *table) findEntry(hash uint64, isMatch func(reference) bool) reference {
 	}
 }
 
-func (t *table) prefetchBucket(queue *prefetchQueue, hash uint64) {
-	queue.addLine(unsafe.Pointer(t.getHomeBucket(hash)))
+func (t *table) prefetchBucket(queue *allocator.PrefetchQueue, hash uint64) {
+	queue.AddLine(unsafe.Pointer(t.getHomeBucket(hash)))
 }
 
 // prefetchEntry reads the home bucket of hash and prefetches the block that it most likely leads
 // to, or else its overflow bucket. It returns false only if the table has no entry with this hash.
-func (t *table) prefetchEntry(queue *prefetchQueue, hash uint64) (mayExist bool) {
+func (t *table) prefetchEntry(queue *allocator.PrefetchQueue, hash uint64) (mayExist bool) {
 	moveCount := t.moveCount.Load()
 	home := t.getHomeBucket(hash)
 	if slots := home.matchSlots(getTag(hash)); slots != 0 {
-		t.arena.prefetchBlock(queue, reference(home.entries[bits.TrailingZeros32(slots)].Load()), t.entryBytes)
+		t.arena.PrefetchBlock(queue, reference(home.entries[bits.TrailingZeros32(slots)].Load()), t.entryBytes)
 		return true
 	}
 	if overflow := reference(home.overflow.Load()); overflow != 0 {
-		t.arena.prefetchBlock(queue, overflow, unsafe.Offsetof(home.entries))
+		t.arena.PrefetchBlock(queue, overflow, unsafe.Offsetof(home.entries))
 		return true
 	}
 	return t.moveCount.Load() != moveCount
@@ -184,11 +189,11 @@ func (t *table) insertEntry(hash uint64, entry reference) {
 func (t *table) storeEntry(b *bucket, tag uint8, entry reference) {
 	for ; ; b = t.getOverflow(b) {
 		if free := b.matchSlots(0); free != 0 {
-			markWritten(t.arena, b).setSlot(bits.TrailingZeros32(free), tag, entry)
+			allocator.MarkWritten(&t.arena.Allocator, b).setSlot(bits.TrailingZeros32(free), tag, entry)
 			return
 		}
 		if b.overflow.Load() == 0 {
-			markWritten(t.arena, b).overflow.Store(uint32(t.arena.allocateBlock(cacheLineBytes)))
+			allocator.MarkWritten(&t.arena.Allocator, b).overflow.Store(uint32(t.arena.AllocateBlock(cacheLineBytes)))
 		}
 	}
 }
@@ -201,7 +206,7 @@ func (t *table) replaceEntry(old, replacement reference) {
 			if reference(b.entries[slot].Load()) != old {
 				continue
 			}
-			markWritten(t.arena, b)
+			allocator.MarkWritten(&t.arena.Allocator, b)
 			if replacement != 0 {
 				b.entries[slot].Store(uint32(replacement))
 				return
@@ -222,7 +227,7 @@ func (t *table) splitBucket() {
 	if number == splitBit {
 		t.addSegment(number)
 	}
-	t.arena.memory.prepareRange(t.getSharedOffset(number), cacheLineBytes)
+	t.arena.Memory.PrepareRange(t.getSharedOffset(number), cacheLineBytes)
 	source, target := t.getBucket(number-splitBit), t.getBucket(number)
 	type position struct {
 		bucket *bucket
@@ -240,17 +245,17 @@ func (t *table) splitBucket() {
 	t.bucketCount.Store(number + 1)
 	t.moveCount.Add(1)
 	for _, original := range moved {
-		markWritten(t.arena, original.bucket).setSlot(original.slot, 0, 0)
+		allocator.MarkWritten(&t.arena.Allocator, original.bucket).setSlot(original.slot, 0, 0)
 	}
 	t.compactOverflow(source)
 
 	// Buckets split in order, and a split reads the hash of each entry in its source.
-	prefetchAddress(unsafe.Pointer(target), cacheLineBytes)
-	prefetchAddress(unsafe.Pointer(source), 2*cacheLineBytes)
+	allocator.PrefetchAddress(unsafe.Pointer(target), cacheLineBytes)
+	allocator.PrefetchAddress(unsafe.Pointer(source), 2*cacheLineBytes)
 	for b := t.getBucket((number + 1) & (splitBit - 1)); b != nil; b = t.getOverflow(b) {
 		for slot := range slotsPerBucket {
 			if entry := reference(b.entries[slot].Load()); entry != 0 {
-				prefetchAddress(t.arena.getAddress(entry), 0)
+				allocator.PrefetchAddress(t.arena.GetAddress(entry), 0)
 			}
 		}
 	}
@@ -269,6 +274,6 @@ func (t *table) compactOverflow(b *bucket) {
 			}
 		}
 		t.moveCount.Add(1)
-		t.arena.retireBlock(reference(markWritten(t.arena, b).overflow.Swap(next.overflow.Load())), cacheLineBytes)
+		t.arena.RetireBlock(reference(allocator.MarkWritten(&t.arena.Allocator, b).overflow.Swap(next.overflow.Load())), cacheLineBytes)
 	}
 }

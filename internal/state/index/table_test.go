@@ -15,7 +15,7 @@ import (
 func TestSearchSurvivesConcurrentSplits(t *testing.T) {
 	x := New()
 	blocks := &x.arena
-	blocks.allocateBlock(wordBytes)
+	blocks.AllocateBlock(wordBytes)
 	var entries table
 	// All entries have one tag, and entry n has the hash n.
 	entries.attachTable(x, tableNames, wordBytes, func(entry reference) uint64 { return uint64(entry) })
@@ -72,7 +72,7 @@ func TestReservedTableHoldsAnyNumberOfEntries(t *testing.T) {
 		getHash := func(entry reference) uint64 { return uint64(entry) * goldenRatio }
 		x := New()
 		blocks := &x.arena
-		blocks.allocateBlock(wordBytes)
+		blocks.AllocateBlock(wordBytes)
 		entries.attachTable(x, tableNames, wordBytes, getHash)
 		entries.addFirstBuckets()
 		entries.reserveBuckets(reservedCount)
@@ -82,7 +82,7 @@ func TestReservedTableHoldsAnyNumberOfEntries(t *testing.T) {
 		// A split computes the address of each entry, so the entries must be blocks of the arena.
 		inserted := make([]reference, entryCount)
 		for index := range inserted {
-			inserted[index] = blocks.allocateBlock(wordBytes)
+			inserted[index] = blocks.AllocateBlock(wordBytes)
 			entries.insertEntry(getHash(inserted[index]), inserted[index])
 		}
 		for _, expected := range inserted {

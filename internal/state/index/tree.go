@@ -4,7 +4,6 @@ import (
 	"math"
 	"sort"
 	"sync/atomic"
-	"unsafe"
 )
 
 // A tree holds links in creation order. It is 0 if empty, a link if it has one, and
@@ -27,14 +26,8 @@ type treeNode struct {
 	heightBound uint8
 }
 
-const nodeBytes = int(unsafe.Sizeof(treeNode{}))
-
 // treeEdit returns what replaces a tree after a change to one link, and retires the nodes that it replaces.
 type treeEdit func(a *arena, tree, member reference) reference
-
-func (n *treeNode) getChildren() []atomic.Uint32 {
-	return unsafe.Slice((*atomic.Uint32)(unsafe.Add(unsafe.Pointer(n), nodeBytes)), n.childCount)
-}
 
 func (n *treeNode) getChild(position int) reference {
 	return reference(n.getChildren()[position].Load())
@@ -44,24 +37,11 @@ func (n *treeNode) hasCache() bool { return n.height > 1 || n.childCount >= minC
 
 func (n *treeNode) getCacheOffset() int { return nodeBytes + int(n.childCount+1)/2*wordBytes }
 
-func (n *treeNode) getCache() *scanCache {
-	return (*scanCache)(unsafe.Add(unsafe.Pointer(n), n.getCacheOffset()))
-}
-
 func (n *treeNode) getBlockBytes() int {
 	if n.hasCache() {
-		return n.getCacheOffset() + int(unsafe.Sizeof(scanCache{}))
+		return n.getCacheOffset() + scanCacheBytes
 	}
 	return n.getCacheOffset()
-}
-
-// getNode returns nil if a tree, which is not empty, is a link.
-func (a *arena) getNode(tree reference) *treeNode {
-	address := a.getAddress(tree)
-	if (*link)(address).name != 0 {
-		return nil
-	}
-	return (*treeNode)(address)
 }
 
 func (a *arena) getFirstLink(tree reference) reference {
@@ -83,12 +63,10 @@ func (a *arena) newNode(height uint8, children ...reference) reference {
 		return children[0]
 	}
 	layout := treeNode{height: height, childCount: uint8(len(children))}
-	ref := a.allocateBlock(layout.getBlockBytes())
+	ref := a.AllocateBlock(layout.getBlockBytes())
 	node := a.getNode(ref)
 	node.header.packed, node.height, node.childCount = a.getLink(children[0]).packed, height, layout.childCount
-	// The node is not published yet, so it needs no atomic stores.
-	*(*reference)(unsafe.Pointer(&node.first)) = a.getFirstLink(children[0])
-	copy(unsafe.Slice((*reference)(unsafe.Pointer(&node.getChildren()[0])), len(children)), children)
+	node.initializeChildren(a.getFirstLink(children[0]), children)
 	return ref
 }
 
@@ -96,7 +74,7 @@ func (a *arena) newNode(height uint8, children ...reference) reference {
 func (a *arena) replaceChild(tree reference, position int, child reference) reference {
 	node := a.getNode(tree)
 	if child != 0 && position < int(node.childCount) {
-		a.barrier.markRange(unsafe.Pointer(node), uintptr(node.getBlockBytes()))
+		a.MarkBlock(tree, node.getBlockBytes())
 		if node.getChild(position) != child {
 			node.getChildren()[position].Store(uint32(child))
 		}
@@ -117,7 +95,7 @@ func (a *arena) replaceChild(tree reference, position int, child reference) refe
 	if child != 0 {
 		children = append(children, child)
 	}
-	a.retireBlock(tree, node.getBlockBytes())
+	a.RetireBlock(tree, node.getBlockBytes())
 	copied := a.newNode(node.height, children...)
 	if len(children) > 1 {
 		a.getNode(copied).heightBound = node.heightBound

@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/state/index/allocator"
 )
 
 // maxPooledLength keeps one large search from holding memory.
@@ -12,7 +13,7 @@ const maxPooledLength = 1 << 17
 
 // workspace is the memory that the batches and the group searches of one call reuse.
 type workspace struct {
-	prefetches prefetchQueue
+	prefetches allocator.PrefetchQueue
 	grantees   [batchWidth]granteeSet
 	// A search from the grantees runs in the middle of one from the subject, so it has its own memory.
 	ascent, descent groupStates

@@ -1,6 +1,6 @@
 //go:build !linux
 
-package index
+package allocator
 
 // adviseHugePages does nothing: only Linux takes this advice.
 func adviseHugePages([]byte) {}

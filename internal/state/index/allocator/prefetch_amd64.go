@@ -1,11 +1,11 @@
-package index
+package allocator
 
 import "unsafe"
 
-// prefetchAddress starts loading the cache line at address+offset. It never faults.
+// PrefetchAddress starts loading the cache line at address+offset. It never faults.
 //
 //go:noescape
-func prefetchAddress(address unsafe.Pointer, offset uintptr)
+func PrefetchAddress(address unsafe.Pointer, offset uintptr)
 
 // prefetchRange starts loading the cache lines of the size bytes, 1 to 128, at address.
 //

@@ -1,4 +1,4 @@
-package index
+package allocator
 
 import "golang.org/x/sys/unix"
 

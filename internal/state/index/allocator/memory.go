@@ -1,0 +1,90 @@
+package allocator
+
+import (
+	"fmt"
+	"sync"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+const hugePageBytes = 2 << 20
+
+// SharedMemory is a mapping that other processes can map too. Package sharedmemory implements it.
+type SharedMemory interface {
+	GetBytes() []byte
+	// RequestHugePage tries to back the 2 MiB from offset on with one page. It changes no content.
+	RequestHugePage(offset int64)
+	// Release ends this process's use of the memory.
+	Release()
+}
+
+// Memory provides zeroed regions that hold no pointers. Unless they are shared, small ones come from
+// the Go heap, so that a small index is cheap. Large ones are mapped outside it,
+// where they do not count toward the collector's heap target and can use huge pages.
+type Memory struct {
+	// Shared, unless it is nil, holds every region.
+	Shared SharedMemory
+
+	mutex    sync.Mutex
+	mappings [][]byte
+	// regions are in the order of allocation.
+	regions [][]uint64
+}
+
+// AllocateRegion returns size bytes that stay valid until ReleaseRegions. Pages
+// of a mapped region become resident only when they are first touched.
+func (m *Memory) AllocateRegion(offset int64, size int) unsafe.Pointer {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	start := m.allocateBytes(offset, size)
+	m.regions = append(m.regions, unsafe.Slice((*uint64)(start), size/WordBytes))
+	return start
+}
+
+// ListRegions returns the words of each region, in the order of allocation. Only the writer may call it.
+func (m *Memory) ListRegions() [][]uint64 { return m.regions }
+
+// GetSharedAddress returns the address of the byte at offset in m.Shared.
+func (m *Memory) GetSharedAddress(offset int64) unsafe.Pointer {
+	return unsafe.Pointer(&m.Shared.GetBytes()[offset])
+}
+
+func (m *Memory) allocateBytes(offset int64, size int) unsafe.Pointer {
+	if m.Shared != nil {
+		return m.GetSharedAddress(offset)
+	}
+	if size < hugePageBytes {
+		return unsafe.Pointer(unsafe.SliceData(make([]uint64, size/8)))
+	}
+	mapping, err := unix.Mmap(-1, 0, size+hugePageBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
+	if err != nil {
+		// Out of memory, which is fatal on the Go heap as well.
+		panic(fmt.Sprintf("index: mapping %d bytes for the check index: %v", size, err))
+	}
+	m.mappings = append(m.mappings, mapping)
+	padding := int(-uintptr(unsafe.Pointer(&mapping[0])) % hugePageBytes)
+	adviseHugePages(mapping[padding : padding+size])
+	return unsafe.Pointer(&mapping[padding])
+}
+
+// PrepareRange precedes the first write to size bytes at offset, in a region of at least
+// hugePageBytes. Shared memory gets a huge page only on request, so it requests each that starts in the range.
+func (m *Memory) PrepareRange(offset, size int64) {
+	if m.Shared == nil {
+		return
+	}
+	for start := (offset + hugePageBytes - 1) &^ (hugePageBytes - 1); start < offset+size; start += hugePageBytes {
+		m.Shared.RequestHugePage(start)
+	}
+}
+
+// ReleaseRegions invalidates every region.
+func (m *Memory) ReleaseRegions() {
+	if m.Shared != nil {
+		m.Shared.Release()
+	}
+	for _, mapping := range m.mappings {
+		_ = unix.Munmap(mapping) // Fails only for a slice that Mmap did not return.
+	}
+}
