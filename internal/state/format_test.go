@@ -18,10 +18,9 @@ import (
 
 func TestUpgradeWidensNothing(t *testing.T) {
 	f := &statetest.Fixture{
-		TB:     t,
-		Store:  statetest.OpenStore(t, memorykv.NewVolume()),
-		Random: rand.New(rand.NewPCG(1, 2)),
-		Now:    statetest.StartTime,
+		TB:           t,
+		Store:        statetest.OpenStore(t, memorykv.NewVolume()),
+		WriteFactory: statetest.WriteFactory{Random: rand.New(rand.NewPCG(1, 2)), Now: statetest.StartTime},
 	}
 	f.ReopenMachine(state.Options{})
 	f.ApplyEntry(&wire.LogEntry{ColdStart: statetest.NewFirstEntry().ColdStart})

@@ -88,34 +88,38 @@ func (d *Disk) ReadEntriesAfter(previous Position, maxIndex, maxSize uint64) (en
 // ReplayEntries saves and applies committed entries that follow the applied position, on a disk that no replica
 // runs on. They replace the unapplied part of the log. The disk is then DISK_OLD and has no Raft ID.
 func (d *Disk) ReplayEntries(entries []*raftpb.Entry) error {
+	replayer := entryReplayer{d}
 	for {
 		restoreIndex := slices.IndexFunc(entries, IsRestoreEntry)
 		if restoreIndex < 0 {
-			return d.replayRaftEntries(entries)
+			return replayer.replayRaftEntries(entries)
 		}
-		if err := d.replayRaftEntries(entries[:restoreIndex]); err != nil {
+		if err := replayer.replayRaftEntries(entries[:restoreIndex]); err != nil {
 			return err
 		}
-		if err := d.replayRestore(entries[restoreIndex]); err != nil {
+		if err := replayer.replayRestore(entries[restoreIndex]); err != nil {
 			return fmt.Errorf("repeat the restore at index %d: %w", entries[restoreIndex].GetIndex(), err)
 		}
 		entries = entries[restoreIndex+1:]
 	}
 }
 
-func (d *Disk) replayRaftEntries(entries []*raftpb.Entry) error {
+// entryReplayer has the steps of Disk.ReplayEntries.
+type entryReplayer struct{ *Disk }
+
+func (r entryReplayer) replayRaftEntries(entries []*raftpb.Entry) error {
 	if len(entries) == 0 {
 		return nil
 	}
 	last := entries[len(entries)-1]
-	metadata := Metadata{Condition: wire.DiskCondition_DISK_OLD, Term: max(d.GetMetadata().Term, last.GetTerm()), Commit: last.GetIndex()}
-	if _, err := d.Save(metadata, entries, true); err != nil {
+	metadata := Metadata{Condition: wire.DiskCondition_DISK_OLD, Term: max(r.GetMetadata().Term, last.GetTerm()), Commit: last.GetIndex()}
+	if _, err := r.Save(metadata, entries, true); err != nil {
 		return err
 	}
-	if _, err := d.ApplyCommitted(); err != nil {
+	if _, err := r.ApplyCommitted(); err != nil {
 		return err
 	}
-	return d.Compact(math.MaxUint64)
+	return r.Compact(math.MaxUint64)
 }
 
 // restorePrefix starts the data of a restore entry, which only log archives contain. It is an invalid protobuf tag.
@@ -126,13 +130,13 @@ func IsRestoreEntry(entry *raftpb.Entry) bool {
 	return entry.GetType() == raftpb.EntryNormal && bytes.HasPrefix(entry.Data, []byte(restorePrefix))
 }
 
-func (d *Disk) replayRestore(entry *raftpb.Entry) error {
+func (r entryReplayer) replayRestore(entry *raftpb.Entry) error {
 	record := &wire.RestoreRecord{}
 	if err := record.UnmarshalVT(entry.Data[len(restorePrefix):]); err != nil {
 		return err
 	}
-	if _, err := d.applyRestore(decodeRestore(record), d.GetAppliedPosition().ChainEntry(entry).Hash); err != nil {
+	if _, err := r.applyRestore(decodeRestore(record), r.GetAppliedPosition().ChainEntry(entry).Hash); err != nil {
 		return err
 	}
-	return d.reopenMachine(d.loadMachine)
+	return r.reopenMachine(r.loadMachine)
 }

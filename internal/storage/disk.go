@@ -87,13 +87,10 @@ type stateStore struct {
 // Disk is an open volume. After a failed write or the detection of corruption,
 // all writes fail: what is durable is then known only to the next Open.
 type Disk struct {
-	volume  kv.Volume
-	options Options
+	storeDirectory
 	logName string
 	log     kv.Store
 	state   atomic.Pointer[stateStore]
-	// lastGeneration is the highest generation in any store's name.
-	lastGeneration atomic.Uint64
 	// formatVersion is that of the manifest.
 	formatVersion atomic.Uint32
 	minSyncCount  atomic.Uint64

@@ -32,10 +32,6 @@ const (
 	statePrefix = "state-"
 )
 
-func (d *Disk) newStoreName(prefix string) string {
-	return fmt.Sprintf("%s%08d", prefix, d.lastGeneration.Add(1))
-}
-
 // parseGeneration returns 0 for a name that this package does not produce.
 func parseGeneration(name string) uint64 {
 	for _, prefix := range []string{logPrefix, statePrefix} {

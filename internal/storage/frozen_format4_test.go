@@ -105,7 +105,7 @@ func verifyFrozenCredentials(t *testing.T, disk *storage.Disk) {
 	summary := disk.GetMachine().GetSummary()
 	scope := summary.Access.GetAuthorityScopes("a1")[0]
 	testutil.RequireEqual(t, "scope", fmt.Sprint(scope.SubjectPatterns, scope.GroupPatterns), "[a*] [b*]")
-	testutil.RequireEqual(t, "token is revoked", summary.Access.IsTokenRevoked(frozenTokenID), true)
+	testutil.RequireEqual(t, "token is revoked", summary.Access.Tokens.IsTokenRevoked(frozenTokenID), true)
 	testutil.RequireEqual(t, "certificate of the issuer is revoked", summary.Access.IsCertificateRevoked("abc", frozenIssuer), true)
 	testutil.RequireEqual(t, "certificate of another issuer is revoked", summary.Access.IsCertificateRevoked("abc", frozenAuthority), false)
 	testutil.RequireEqual(t, "added node", summary.Nodes[1].Name, "r1")

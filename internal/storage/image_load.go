@@ -24,24 +24,24 @@ const (
 // loadImage builds the check index of image, which also verifies its grants. Two
 // indexes would double a replica's memory, so it first drops the current one, and
 // rebuilds that if the image is unusable. The current store stays open and unchanged.
-func (d *Disk) loadImage(image *stateStore) error {
-	if err := d.getFailure(); err != nil {
+func (i transferInstaller) loadImage(image *stateStore) error {
+	if err := i.getFailure(); err != nil {
 		return err
 	}
-	oldIndex, grantCount := weak.Make(d.GetMachine().GetIndex()), d.GetMachine().GetGrantCount()
-	if err := d.reopenMachine(state.OpenSummary); err != nil {
+	oldIndex, grantCount := weak.Make(i.GetMachine().GetIndex()), i.GetMachine().GetGrantCount()
+	if err := i.reopenMachine(state.OpenSummary); err != nil {
 		return err
 	}
 	// A paused check may still read the index, so only the collector can release it.
 	for count := 0; grantCount >= minCollectedGrantCount && count < maxCollectionCount && oldIndex.Value() != nil; count++ {
 		runtime.GC()
 	}
-	machine, imageErr := d.loadMachine(image.store)
+	machine, imageErr := i.loadMachine(image.store)
 	if imageErr == nil {
 		image.machine = machine
 		return nil
 	}
-	if err := d.reopenMachine(d.loadMachine); err != nil {
+	if err := i.reopenMachine(i.loadMachine); err != nil {
 		return err
 	}
 	return fmt.Errorf("%w: %w", ErrImageUnusable, imageErr)

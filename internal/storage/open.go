@@ -5,15 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
 
-	"polaris.example/grantd/internal/state"
 	"polaris.example/grantd/internal/state/kv"
 	"polaris.example/grantd/internal/state/tables"
-	"polaris.example/grantd/internal/storage/digestkv"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -26,8 +23,8 @@ func Initialize(volume kv.Volume, identity Identity) error {
 	if len(names) > 0 {
 		return fmt.Errorf("cannot initialize node %q: its disk already holds %s", identity.Node, strings.Join(names, ", "))
 	}
-	disk := &Disk{volume: volume, options: Options{Identity: identity}}
-	return disk.createStores(wire.DiskCondition_DISK_INITIALIZED, false)
+	disk := &Disk{storeDirectory: storeDirectory{volume: volume, options: Options{Identity: identity}}}
+	return diskOpener{disk}.createStores(wire.DiskCondition_DISK_INITIALIZED, false)
 }
 
 // Open opens the newest log store of volume and its state store. An empty volume
@@ -39,7 +36,7 @@ func Open(volume kv.Volume, options Options) (*Disk, error) {
 	if err != nil {
 		return nil, err
 	}
-	d := &Disk{volume: volume, options: options}
+	d := &Disk{storeDirectory: storeDirectory{volume: volume, options: options}}
 	for _, name := range names {
 		generation := parseGeneration(name)
 		d.lastGeneration.Store(max(d.lastGeneration.Load(), generation))
@@ -47,8 +44,9 @@ func Open(volume kv.Volume, options Options) (*Disk, error) {
 			d.logName = name
 		}
 	}
+	opener := diskOpener{d}
 	if d.logName != "" {
-		err := d.loadStores()
+		err := opener.loadStores()
 		if err == nil {
 			return d, nil
 		}
@@ -58,78 +56,74 @@ func Open(volume kv.Volume, options Options) (*Disk, error) {
 		options.Logger.Error("disk is corrupt and opens as empty; its stores are retained until a transfer replaces them",
 			"stores", names, "error", err)
 	}
-	if err := d.createStores(wire.DiskCondition_DISK_EMPTY, len(names) > 0); err != nil {
+	if err := opener.createStores(wire.DiskCondition_DISK_EMPTY, len(names) > 0); err != nil {
 		return nil, err
 	}
-	if err := d.loadStores(); err != nil {
+	if err := opener.loadStores(); err != nil {
 		return nil, err
 	}
 	return d, nil
 }
 
-func (d *Disk) newManifest(stateName string, format tables.Format, retainOlderStores bool) *wire.DiskManifest {
-	return &wire.DiskManifest{
-		FormatVersion: uint32(format), ClusterId: d.options.Identity.ClusterID, Node: d.options.Identity.Node,
-		StateStore: stateName, RetainOlderStores: retainOlderStores,
-	}
-}
+// diskOpener initializes a Disk that no other goroutine uses yet, and so takes no lock.
+type diskOpener struct{ *Disk }
 
 // createStores creates a log store and a state store without data, and leaves them closed.
-func (d *Disk) createStores(condition wire.DiskCondition, retainOlderStores bool) error {
-	d.logName = d.newStoreName(logPrefix)
-	stateName := d.newStoreName(statePrefix)
-	store, err := d.volume.Open(stateName, kv.ProfileState)
+func (o diskOpener) createStores(condition wire.DiskCondition, retainOlderStores bool) error {
+	o.logName = o.newStoreName(logPrefix)
+	stateName := o.newStoreName(statePrefix)
+	store, err := o.volume.Open(stateName, kv.ProfileState)
 	if err != nil {
 		return err
 	}
 	if err := store.Close(); err != nil {
 		return err
 	}
-	if store, err = d.volume.Open(d.logName, kv.ProfileLog); err != nil {
+	if store, err = o.volume.Open(o.logName, kv.ProfileLog); err != nil {
 		return err
 	}
 	batch := store.NewBatch()
-	d.putManifest(batch, d.newManifest(stateName, tables.Format1, retainOlderStores))
+	o.putManifest(batch, o.newManifest(stateName, tables.Format1, retainOlderStores))
 	putMessage(batch, metadataKey, encodeMetadata(Metadata{Condition: condition}))
 	putMessage(batch, baseKey, position{}.toProto())
 	return errors.Join(batch.Commit(true), store.Close())
 }
 
 // loadStores opens d.logName and its state store. After an error both are closed.
-func (d *Disk) loadStores() (err error) {
-	if d.log, err = d.volume.Open(d.logName, kv.ProfileLog); err != nil {
+func (o diskOpener) loadStores() (err error) {
+	if o.log, err = o.volume.Open(o.logName, kv.ProfileLog); err != nil {
 		return err
 	}
 	defer func() {
 		if err != nil {
-			err = errors.Join(fmt.Errorf("load store %q: %w", d.logName, err), d.log.Close())
+			err = errors.Join(fmt.Errorf("load store %q: %w", o.logName, err), o.log.Close())
 		}
 	}()
-	manifest, err := d.loadManifest()
+	manifest, err := o.loadManifest()
 	if err != nil {
 		return err
 	}
-	d.formatVersion.Store(manifest.FormatVersion)
+	o.formatVersion.Store(manifest.FormatVersion)
 	var logLoader errgroup.Group
-	logLoader.Go(d.loadLog)
-	loaded, err := d.resumeState(manifest.StateStore)
+	logLoader.Go(o.loadLog)
+	loaded, err := o.resumeState(manifest.StateStore)
 	if logErr := logLoader.Wait(); err != nil {
 		return cmp.Or(logErr, err)
 	} else if logErr != nil {
 		return errors.Join(logErr, loaded.store.Close())
 	}
 	applied := loaded.getPosition()
-	if logged, err := d.index.getPosition(applied.index); err != nil || logged != applied {
+	if logged, err := o.index.getPosition(applied.index); err != nil || logged != applied {
 		return errors.Join(fmt.Errorf("%w: the state at index %d is not in the log's history from index %d to %d",
-			kv.ErrCorrupt, applied.index, d.index.base.index, d.index.getLastIndex()), loaded.store.Close())
+			kv.ErrCorrupt, applied.index, o.index.base.index, o.index.getLastIndex()), loaded.store.Close())
 	}
-	d.state.Store(loaded)
-	d.flushedIndex.Store(applied.index)
+	o.state.Store(loaded)
+	o.flushedIndex.Store(applied.index)
 	// Commit indexes are saved without a sync, so the state can be ahead.
-	d.metadata.Commit = max(d.metadata.Commit, applied.index)
-	d.removeStores(func(name string) bool {
-		isOlder := parseGeneration(name) < parseGeneration(d.logName)
-		return name != d.logName && name != loaded.name && (!isOlder || !manifest.RetainOlderStores)
+	o.metadata.Commit = max(o.metadata.Commit, applied.index)
+	o.removeStores(func(name string) bool {
+		isOlder := parseGeneration(name) < parseGeneration(o.logName)
+		return name != o.logName && name != loaded.name && (!isOlder || !manifest.RetainOlderStores)
 	})
 	return nil
 }
@@ -150,81 +144,28 @@ func (d *Disk) loadManifest() (*wire.DiskManifest, error) {
 }
 
 // loadLog reads the metadata and verifies the whole hash chain.
-func (d *Disk) loadLog() error {
+func (o diskOpener) loadLog() error {
 	metadata, base := &wire.DiskMetadata{}, &wire.LogPosition{}
-	if err := errors.Join(getMessage(d.log, metadataKey, metadata), getMessage(d.log, baseKey, base)); err != nil {
+	if err := errors.Join(getMessage(o.log, metadataKey, metadata), getMessage(o.log, baseKey, base)); err != nil {
 		return err
 	}
-	d.metadata = decodeMetadata(metadata)
-	d.index = newLogIndex(decodePosition(base), d.options.CacheSize)
-	if err := scanEntries(d.log, d.index.base, math.MaxUint64-1, d.index.appendUncached); err != nil {
+	o.metadata = decodeMetadata(metadata)
+	o.index = newLogIndex(decodePosition(base), o.options.CacheSize)
+	if err := scanEntries(o.log, o.index.base, math.MaxUint64-1, o.index.appendUncached); err != nil {
 		return err
 	}
 	// Every prefix of the log is a valid chain, and the token proves only the metadata current.
-	if last, _ := d.index.getPosition(d.index.getLastIndex()); metadata.LogEnd != nil && last != decodePosition(metadata.LogEnd) {
+	if last, _ := o.index.getPosition(o.index.getLastIndex()); metadata.LogEnd != nil && last != decodePosition(metadata.LogEnd) {
 		return fmt.Errorf("%w: the log ends at index %d of term %d, but its last write ended at index %d of term %d",
 			kv.ErrCorrupt, last.index, last.term, metadata.LogEnd.Index, metadata.LogEnd.Term)
 	}
-	if d.metadata.Commit > d.index.getLastIndex() {
-		return fmt.Errorf("%w: commit index %d exceeds last index %d", kv.ErrCorrupt, d.metadata.Commit, d.index.getLastIndex())
+	if o.metadata.Commit > o.index.getLastIndex() {
+		return fmt.Errorf("%w: commit index %d exceeds last index %d", kv.ErrCorrupt, o.metadata.Commit, o.index.getLastIndex())
 	}
 	return nil
-}
-
-// resumeState opens an existing state store.
-func (d *Disk) resumeState(name string) (*stateStore, error) {
-	names, err := d.volume.List()
-	if err != nil {
-		return nil, err
-	}
-	if !slices.Contains(names, name) {
-		return nil, fmt.Errorf("%w: state store %q is missing", kv.ErrCorrupt, name)
-	}
-	return d.openState(name, d.loadMachine)
-}
-
-func (d *Disk) loadMachine(store kv.Store) (*state.Machine, error) {
-	return state.Open(store, d.options.State)
-}
-
-func (d *Disk) openState(name string, openMachine func(kv.Store) (*state.Machine, error)) (*stateStore, error) {
-	base, err := d.volume.Open(name, kv.ProfileState)
-	if err != nil {
-		return nil, err
-	}
-	store, err := digestkv.OpenStore(base)
-	if err != nil {
-		return nil, errors.Join(fmt.Errorf("verify store %q: %w", name, err), base.Close())
-	}
-	machine, err := openMachine(store)
-	if err != nil {
-		return nil, errors.Join(fmt.Errorf("load store %q: %w", name, err), store.Close())
-	}
-	return &stateStore{name: name, store: store, machine: machine}, nil
 }
 
 func (s *stateStore) getPosition() position {
 	summary := s.machine.GetSummary()
 	return position{index: summary.Index, term: summary.Term, hash: summary.Hash}
-}
-
-// removeStores removes the stores of this package that isObsolete selects. A
-// failure only wastes space until the next Open, so it is logged and not returned.
-func (d *Disk) removeStores(isObsolete func(name string) bool) {
-	names, err := d.volume.List()
-	for _, name := range names {
-		if parseGeneration(name) != 0 && isObsolete(name) {
-			err = errors.Join(err, d.volume.Remove(name))
-		}
-	}
-	if err != nil {
-		d.options.Logger.Warn("cannot remove obsolete stores", "error", err)
-	}
-}
-
-// discardState closes and removes a state store that the manifest does not name.
-func (d *Disk) discardState(obsolete *stateStore) {
-	if err := errors.Join(obsolete.store.Close(), d.volume.Remove(obsolete.name)); err != nil {
-		d.options.Logger.Warn("cannot remove obsolete store", "store", obsolete.name, "error", err)
-	}
 }

@@ -158,6 +158,7 @@ func (t *Transfer) readImage(reader io.Reader, trailer *wire.TransferTrailer) er
 // replaces the result of GetMachine either way, and the caller should hold no
 // reference to the old one, whose memory is then free for the new one.
 func (d *Disk) Install(t *Transfer, metadata Metadata) (Metadata, error) {
+	installer := transferInstaller{d}
 	if t.disk != d {
 		return Metadata{}, errors.New("transfer was already consumed, or was read by another disk")
 	}
@@ -168,12 +169,12 @@ func (d *Disk) Install(t *Transfer, metadata Metadata) (Metadata, error) {
 	if metadata.Term < t.SourceTerm {
 		metadata.Term, metadata.Vote = t.SourceTerm, 0
 	}
-	install := d.installEntries
+	install := installer.installEntries
 	if t.image != nil {
-		if err := d.loadImage(t.image); err != nil {
+		if err := installer.loadImage(t.image); err != nil {
 			return Metadata{}, err
 		}
-		install = d.installImage
+		install = installer.installImage
 	}
 	previous := d.state.Load()
 	d.rewriteMutex.Lock()
@@ -189,18 +190,21 @@ func (d *Disk) Install(t *Transfer, metadata Metadata) (Metadata, error) {
 	return metadata, nil
 }
 
-func (d *Disk) installImage(t *Transfer, metadata Metadata) (Metadata, error) {
+// transferInstaller has the steps of Disk.Install.
+type transferInstaller struct{ *Disk }
+
+func (i transferInstaller) installImage(t *Transfer, metadata Metadata) (Metadata, error) {
 	// A commit that fails may still be durable, so from here on the image must not be removed.
 	image := t.image
 	t.image = nil
-	batch := d.log.NewBatch()
-	deleteEntries(batch, d.index.base.index+1, d.index.getLastIndex())
+	batch := i.log.NewBatch()
+	deleteEntries(batch, i.index.base.index+1, i.index.getLastIndex())
 	putMessage(batch, baseKey, t.base.toProto())
-	d.putManifest(batch, d.newManifest(image.name, image.machine.GetClusterFormat(), false))
-	metadata, err := d.commitLog(batch, metadata, t.base, true, func() {
-		d.index = newLogIndex(t.base, d.options.CacheSize)
-		d.flushedIndex.Store(t.Index)
-		d.state.Store(image)
+	i.putManifest(batch, i.newManifest(image.name, image.machine.GetClusterFormat(), false))
+	metadata, err := i.commitLog(batch, metadata, t.base, true, func() {
+		i.index = newLogIndex(t.base, i.options.CacheSize)
+		i.flushedIndex.Store(t.Index)
+		i.state.Store(image)
 	})
 	if err != nil {
 		return Metadata{}, errors.Join(err, image.store.Close())
@@ -208,18 +212,18 @@ func (d *Disk) installImage(t *Transfer, metadata Metadata) (Metadata, error) {
 	return metadata, nil
 }
 
-func (d *Disk) installEntries(t *Transfer, metadata Metadata) (Metadata, error) {
+func (i transferInstaller) installEntries(t *Transfer, metadata Metadata) (Metadata, error) {
 	// The state may have advanced past the base since the request, if Raft was running.
-	keptIndex := max(t.base.index, d.getAppliedIndex())
-	kept, err := d.index.getPosition(keptIndex)
+	keptIndex := max(t.base.index, i.getAppliedIndex())
+	kept, err := i.index.getPosition(keptIndex)
 	if err != nil || keptIndex > t.Index || kept != t.getPosition(keptIndex) {
 		return Metadata{}, fmt.Errorf("%w: it spans index %d to %d, and the applied index is %d",
-			ErrTransferMismatch, t.base.index, t.Index, d.getAppliedIndex())
+			ErrTransferMismatch, t.base.index, t.Index, i.getAppliedIndex())
 	}
 	records := t.records[keptIndex-t.base.index:]
-	batch := d.log.NewBatch()
-	deleteEntries(batch, keptIndex+1, d.index.getLastIndex())
-	d.putEntries(batch, records)
-	d.putManifest(batch, d.newManifest(d.state.Load().name, d.GetMachine().GetClusterFormat(), false))
-	return d.commitLog(batch, metadata, getLogEnd(kept, records), true, func() { d.index.replaceSuffix(keptIndex, records) })
+	batch := i.log.NewBatch()
+	deleteEntries(batch, keptIndex+1, i.index.getLastIndex())
+	i.putEntries(batch, records)
+	i.putManifest(batch, i.newManifest(i.state.Load().name, i.GetMachine().GetClusterFormat(), false))
+	return i.commitLog(batch, metadata, getLogEnd(kept, records), true, func() { i.index.replaceSuffix(keptIndex, records) })
 }

@@ -50,7 +50,10 @@ type testVoter struct {
 // newTestVoter founds a cluster in a new deployment. Its time is in the past, because a restore refuses a floor in the future.
 func newTestVoter(t *testing.T, seed uint64) *testVoter {
 	v := &testVoter{T: t, files: deployment.Deployment(t.TempDir()), name: "a1"}
-	v.builder = &statetest.Fixture{TB: t, Random: rand.New(rand.NewPCG(seed, 0)), Now: model.NewTime(time.Now().AddDate(0, 0, -60))}
+	v.builder = &statetest.Fixture{
+		TB:           t,
+		WriteFactory: statetest.WriteFactory{Random: rand.New(rand.NewPCG(seed, 0)), Now: model.NewTime(time.Now().AddDate(0, 0, -60))},
+	}
 	spec := deployment.Spec{HostClock: config.HostClockMayFreeze, WitnessSource: config.WitnessSourceKernel, Admin: deployment.DefaultAdmin}
 	for _, name := range []string{"a1", "a2", "b1", "b2", "c1"} {
 		spec.Voters = append(spec.Voters,

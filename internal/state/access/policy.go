@@ -17,6 +17,7 @@ var ErrQuarantined = apierror.New(apierror.Recovering,
 
 // Policy says who may call. It is immutable once it is part of a published Summary.
 type Policy struct {
+	Tokens TokenRevocations
 	// The role maps have no empty sets. At least one subject that is not suspended is an admin.
 	rolesBySubject, rolesByGroup      shardedMap[string, roleSet]
 	revokedSerials, suspendedSubjects shardedMap[string, bool]
@@ -34,11 +35,6 @@ type Policy struct {
 	scopes shardedMap[binding, []*pb.RoleScope]
 	// hasQualifiedSerials is true if revokedSerials has a result of QualifySerialNumber.
 	hasQualifiedSerials bool
-	// revokedTokens ascends by ID. Its array is shared with earlier copies unless ownsRevokedTokens.
-	revokedTokens     []RevokedToken
-	ownsRevokedTokens bool
-	// tokenCutoff is nil unless a restore has lowered the floor. See RaiseTokenCutoff.
-	tokenCutoff *wire.Caller
 	// authorityScopesByVoter has no empty value. It is replaced, never modified.
 	authorityScopesByVoter map[string][]*pb.AuthorityScope
 	// retiredAuthorities holds key fingerprints.
@@ -117,10 +113,10 @@ func (p *Policy) AuthenticateForRecovery(caller *wire.Caller, floor model.Time) 
 	if failure := checkAuthorityListed(p.removedAuthorities, caller); failure != nil {
 		return failure
 	}
-	if p.IsTokenRevoked(caller.GetTokenId()) {
+	if p.Tokens.IsTokenRevoked(caller.GetTokenId()) {
 		return newRevokedTokenError(caller)
 	}
-	if p.precedesTokenCutoff(caller) {
+	if p.Tokens.precedesTokenCutoff(caller) {
 		return newTokenCutoffError(caller)
 	}
 	if model.Time(caller.GetNotAfterUnixNanos()) <= floor {
@@ -140,7 +136,9 @@ func NewExpiryError(caller *wire.Caller) *apierror.Error {
 func (p *Policy) IsCredentialValid(caller *wire.Caller, instant model.Time) bool {
 	return model.Time(caller.GetNotAfterUnixNanos()) > instant && p.checkPresentUser(caller) == nil &&
 		!p.IsCertificateRevoked(caller.GetCertificateSerial(), caller.GetIssuerKeyFingerprints()...) &&
-		!p.IsAnyAuthorityRetired(caller.GetIssuerKeyFingerprints()) && !p.IsTokenRevoked(caller.GetTokenId()) && !p.precedesTokenCutoff(caller)
+		!p.IsAnyAuthorityRetired(
+			caller.GetIssuerKeyFingerprints(),
+		) && !p.Tokens.IsTokenRevoked(caller.GetTokenId()) && !p.Tokens.precedesTokenCutoff(caller)
 }
 
 // HasRole reports whether caller or one of its groups has role, or RoleAdmin. The recovery certificate has every role.

@@ -12,16 +12,25 @@ import (
 // RevokedToken is a bearer token that is refused, and the subject that has revoked it.
 type RevokedToken struct{ ID, Revoker string }
 
-func (p *Policy) findRevokedToken(id string) (index int, exists bool) {
-	return slices.BinarySearchFunc(p.revokedTokens, id, func(token RevokedToken, id string) int { return strings.Compare(token.ID, id) })
+// TokenRevocations is the part of a Policy that refuses bearer tokens.
+type TokenRevocations struct {
+	// revokedTokens ascends by ID. Its array is shared with earlier copies unless ownsRevokedTokens.
+	revokedTokens     []RevokedToken
+	ownsRevokedTokens bool
+	// tokenCutoff is nil unless a restore has lowered the floor. See RaiseTokenCutoff.
+	tokenCutoff *wire.Caller
+}
+
+func (r *TokenRevocations) findRevokedToken(id string) (index int, exists bool) {
+	return slices.BinarySearchFunc(r.revokedTokens, id, func(token RevokedToken, id string) int { return strings.Compare(token.ID, id) })
 }
 
 // IsTokenRevoked reports whether the token with id, which may be empty, is revoked.
-func (p *Policy) IsTokenRevoked(id string) bool {
+func (r *TokenRevocations) IsTokenRevoked(id string) bool {
 	if id == "" {
 		return false
 	}
-	_, isRevoked := p.findRevokedToken(id)
+	_, isRevoked := r.findRevokedToken(id)
 	return isRevoked
 }
 
@@ -32,9 +41,9 @@ func newRevokedTokenError(caller *wire.Caller) *apierror.Error {
 }
 
 // CountRevokedTokens counts the tokens that revoker has revoked, and that have not expired before floor.
-func (p *Policy) CountRevokedTokens(revoker string, floor model.Time) (count int) {
-	expiredCount, _ := p.findRevokedToken(model.GetTokenIDPrefix(floor))
-	for _, token := range p.revokedTokens[expiredCount:] {
+func (r *TokenRevocations) CountRevokedTokens(revoker string, floor model.Time) (count int) {
+	expiredCount, _ := r.findRevokedToken(model.GetTokenIDPrefix(floor))
+	for _, token := range r.revokedTokens[expiredCount:] {
 		if token.Revoker == revoker {
 			count++
 		}
@@ -43,36 +52,36 @@ func (p *Policy) CountRevokedTokens(revoker string, floor model.Time) (count int
 }
 
 // RevokeToken adds a token that is not revoked yet to a result of Clone or NewPolicy.
-func (p *Policy) RevokeToken(token RevokedToken) {
-	if !p.ownsRevokedTokens {
-		p.revokedTokens, p.ownsRevokedTokens = slices.Clone(p.revokedTokens), true
+func (r *TokenRevocations) RevokeToken(token RevokedToken) {
+	if !r.ownsRevokedTokens {
+		r.revokedTokens, r.ownsRevokedTokens = slices.Clone(r.revokedTokens), true
 	}
-	index, _ := p.findRevokedToken(token.ID)
-	p.revokedTokens = slices.Insert(p.revokedTokens, index, token)
+	index, _ := r.findRevokedToken(token.ID)
+	r.revokedTokens = slices.Insert(r.revokedTokens, index, token)
 }
 
 // RemoveExpiredTokens removes from a result of Clone at most maxCount revoked tokens that have expired before floor, and returns them.
-func (p *Policy) RemoveExpiredTokens(floor model.Time, maxCount int) []RevokedToken {
-	expiredCount, _ := p.findRevokedToken(model.GetTokenIDPrefix(floor))
-	removed := p.revokedTokens[:min(expiredCount, maxCount)]
-	p.revokedTokens = p.revokedTokens[len(removed):]
+func (r *TokenRevocations) RemoveExpiredTokens(floor model.Time, maxCount int) []RevokedToken {
+	expiredCount, _ := r.findRevokedToken(model.GetTokenIDPrefix(floor))
+	removed := r.revokedTokens[:min(expiredCount, maxCount)]
+	r.revokedTokens = r.revokedTokens[len(removed):]
 	return removed
 }
 
 // RaiseTokenCutoff refuses every token that was issued at or before issuedAt and expires at or before expiresAt.
 // It returns the cutoff to store, which has only these two times, each merged with that of the previous cutoff.
-func (p *Policy) RaiseTokenCutoff(issuedAt, expiresAt model.Time) *wire.Caller {
-	p.tokenCutoff = &wire.Caller{
-		IssuedUnixNanos:   max(p.tokenCutoff.GetIssuedUnixNanos(), int64(issuedAt)),
-		NotAfterUnixNanos: max(p.tokenCutoff.GetNotAfterUnixNanos(), int64(expiresAt)),
+func (r *TokenRevocations) RaiseTokenCutoff(issuedAt, expiresAt model.Time) *wire.Caller {
+	r.tokenCutoff = &wire.Caller{
+		IssuedUnixNanos:   max(r.tokenCutoff.GetIssuedUnixNanos(), int64(issuedAt)),
+		NotAfterUnixNanos: max(r.tokenCutoff.GetNotAfterUnixNanos(), int64(expiresAt)),
 	}
-	return p.tokenCutoff
+	return r.tokenCutoff
 }
 
 // precedesTokenCutoff counts a token without an issue time as issued before the cutoff.
-func (p *Policy) precedesTokenCutoff(caller *wire.Caller) bool {
-	return p.tokenCutoff != nil && caller.GetTokenId() != "" &&
-		caller.IssuedUnixNanos <= p.tokenCutoff.IssuedUnixNanos && caller.NotAfterUnixNanos <= p.tokenCutoff.NotAfterUnixNanos
+func (r *TokenRevocations) precedesTokenCutoff(caller *wire.Caller) bool {
+	return r.tokenCutoff != nil && caller.GetTokenId() != "" &&
+		caller.IssuedUnixNanos <= r.tokenCutoff.IssuedUnixNanos && caller.NotAfterUnixNanos <= r.tokenCutoff.NotAfterUnixNanos
 }
 
 func newTokenCutoffError(caller *wire.Caller) *apierror.Error {

@@ -26,7 +26,7 @@ func (p *Policy) Clone() *Policy {
 	clone.reusesBySubject.markShared()
 	clone.reusesByLowercase.markShared()
 	clone.retiredAuthorities = maps.Clone(p.retiredAuthorities)
-	clone.ownsRevokedTokens = false
+	clone.Tokens.ownsRevokedTokens = false
 	return &clone
 }
 

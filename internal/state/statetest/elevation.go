@@ -8,7 +8,7 @@ import (
 )
 
 // NewEntitlement lets alice and bob request "docs/**", with approvals from alice, bob, carol and the group "leads".
-func (f *Fixture) NewEntitlement(name string, requiredApprovals uint32) *pb.Write {
+func (f *WriteFactory) NewEntitlement(name string, requiredApprovals uint32) *pb.Write {
 	definition := &pb.Entitlement{
 		Name: name, Requesters: &pb.Principals{Subjects: []string{"bob", "alice"}}, Resource: "docs/**", Actions: []string{"write", "read"},
 		RequiredApprovals: requiredApprovals, BreakGlass: requiredApprovals == 0,
@@ -21,13 +21,13 @@ func (f *Fixture) NewEntitlement(name string, requiredApprovals uint32) *pb.Writ
 	}
 }
 
-func (f *Fixture) NewRevokeEntitlement(reference string) *pb.Write {
+func (f *WriteFactory) NewRevokeEntitlement(reference string) *pb.Write {
 	return &pb.Write{
 		Operation: &pb.Write_RevokeEntitlement{RevokeEntitlement: &pb.RevokeEntitlementRequest{OperationId: f.NewID(), Entitlement: reference}},
 	}
 }
 
-func (f *Fixture) NewRequest(reference string) *pb.Write {
+func (f *WriteFactory) NewRequest(reference string) *pb.Write {
 	return &pb.Write{
 		Operation: &pb.Write_RequestAccess{
 			RequestAccess: &pb.RequestAccessRequest{OperationId: f.NewID(), Entitlement: reference, Justification: "incident"},
@@ -35,17 +35,17 @@ func (f *Fixture) NewRequest(reference string) *pb.Write {
 	}
 }
 
-func (f *Fixture) NewApproval(target *pb.AccessRequest) *pb.Write {
+func (f *WriteFactory) NewApproval(target *pb.AccessRequest) *pb.Write {
 	return &pb.Write{
 		Operation: &pb.Write_ApproveRequest{ApproveRequest: &pb.ReviewRequest{OperationId: f.NewID(), RequestId: target.RequestId}},
 	}
 }
 
-func (f *Fixture) NewDenial(target *pb.AccessRequest) *pb.Write {
+func (f *WriteFactory) NewDenial(target *pb.AccessRequest) *pb.Write {
 	return &pb.Write{Operation: &pb.Write_DenyRequest{DenyRequest: &pb.ReviewRequest{OperationId: f.NewID(), RequestId: target.RequestId}}}
 }
 
-func (f *Fixture) NewCancellation(target *pb.AccessRequest) *pb.Write {
+func (f *WriteFactory) NewCancellation(target *pb.AccessRequest) *pb.Write {
 	return &pb.Write{Operation: &pb.Write_CancelRequest{CancelRequest: &pb.ReviewRequest{OperationId: f.NewID(), RequestId: target.RequestId}}}
 }
 
@@ -75,7 +75,7 @@ func (f *Fixture) ListRequests(subject string, scope pb.ListRequestsRequest_Scop
 	return requests
 }
 
-func (f *Fixture) NewUpdate(present *pb.Entitlement, edit func(*pb.Entitlement)) *pb.Write {
+func (f *WriteFactory) NewUpdate(present *pb.Entitlement, edit func(*pb.Entitlement)) *pb.Write {
 	request := &pb.UpdateEntitlementRequest{OperationId: f.NewID(), Entitlement: proto.CloneOf(present)}
 	edit(request.Entitlement)
 	return &pb.Write{Operation: &pb.Write_UpdateEntitlement{UpdateEntitlement: request}}

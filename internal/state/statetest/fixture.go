@@ -36,12 +36,11 @@ const (
 // and "checker" have the roles of those names.
 type Fixture struct {
 	testing.TB
+	WriteFactory
 	Store   kv.Store
 	Machine *state.Machine
 	// machineStore is the store as machine sees it.
 	machineStore *replaceableStore
-	Random       *rand.Rand
-	Now          model.Time
 	// ClockFailure, if set, makes entries carry no clock.
 	ClockFailure string
 }
@@ -58,7 +57,7 @@ func NewFixture(t testing.TB) *Fixture {
 }
 
 func NewFixtureOnStore(t testing.TB, store kv.Store) *Fixture {
-	f := &Fixture{TB: t, Store: store, Random: rand.New(rand.NewPCG(1, 2)), Now: StartTime}
+	f := &Fixture{TB: t, Store: store, WriteFactory: WriteFactory{Random: rand.New(rand.NewPCG(1, 2)), Now: StartTime}}
 	f.ReopenMachine(state.Options{})
 	f.ApplyEntry(NewFirstEntry())
 	f.ExpectWrite("admin", f.NewAddRole("auditor", "auditor"), Succeeded)
@@ -154,14 +153,20 @@ func (f *Fixture) DecideCheck(subject, resource string) model.Decision {
 	return f.Machine.GetIndex().Decide(query, model.Horizon{Index: summary.Index, Floor: summary.Floor}, f.GetInterval())
 }
 
-func (f *Fixture) NewIDAt(instant model.Time) string {
+// WriteFactory builds writes with new operation IDs, and needs no Machine.
+type WriteFactory struct {
+	Random *rand.Rand
+	Now    model.Time
+}
+
+func (f *WriteFactory) NewIDAt(instant model.Time) string {
 	id := keyspace.GetFirstOperationID(instant)
 	binary.BigEndian.PutUint64(id[8:], f.Random.Uint64()>>2|1<<63)
 	id[6] = 0x70
 	return uuid.UUID(id).String()
 }
 
-func (f *Fixture) NewID() string { return f.NewIDAt(f.Now) }
+func (f *WriteFactory) NewID() string { return f.NewIDAt(f.Now) }
 
 func NewPebbleFixture(b *testing.B) *Fixture {
 	volume, err := pebblekv.OpenVolume(b.TempDir(), pebblekv.Options{Logger: slog.New(slog.DiscardHandler)})

@@ -15,7 +15,7 @@ import (
 )
 
 // NewGrant lets subject read and write "docs/**" for ttl, with a delegation depth of 2.
-func (f *Fixture) NewGrant(subject string, ttl time.Duration) *pb.Write {
+func (f *WriteFactory) NewGrant(subject string, ttl time.Duration) *pb.Write {
 	return &pb.Write{Operation: &pb.Write_Grant{Grant: &pb.GrantRequest{
 		OperationId: f.NewID(), Subject: subject, Resource: "docs/**", Actions: []string{"write", "read", "read"},
 		Ttl: durationpb.New(ttl), DelegationDepth: 2,
@@ -23,30 +23,30 @@ func (f *Fixture) NewGrant(subject string, ttl time.Duration) *pb.Write {
 }
 
 // NewDelegation lets subject read "docs/a" for the rest of the parent's validity.
-func (f *Fixture) NewDelegation(parent *pb.Grant, subject string) *pb.Write {
+func (f *WriteFactory) NewDelegation(parent *pb.Grant, subject string) *pb.Write {
 	return &pb.Write{Operation: &pb.Write_Delegate{Delegate: &pb.DelegateRequest{
 		OperationId: f.NewID(), ParentGrantId: parent.GetGrantId(), Subject: subject, Resource: "docs/a", Actions: []string{"read"},
 		DelegationDepth: max(parent.GetDelegationDepth(), 1) - 1,
 	}}}
 }
 
-func (f *Fixture) NewRevoke(target *pb.Grant) *pb.Write {
+func (f *WriteFactory) NewRevoke(target *pb.Grant) *pb.Write {
 	return &pb.Write{Operation: &pb.Write_Revoke{Revoke: &pb.RevokeRequest{OperationId: f.NewID(), GrantId: target.GetGrantId()}}}
 }
 
-func (f *Fixture) NewRevokeSubject(subject string) *pb.Write {
+func (f *WriteFactory) NewRevokeSubject(subject string) *pb.Write {
 	return &pb.Write{Operation: &pb.Write_RevokeSubject{RevokeSubject: &pb.RevokeSubjectRequest{OperationId: f.NewID(), Subject: subject}}}
 }
 
-func (f *Fixture) NewAddRole(subject, role string) *pb.Write {
+func (f *WriteFactory) NewAddRole(subject, role string) *pb.Write {
 	return &pb.Write{Operation: &pb.Write_AddRole{AddRole: &pb.RoleRequest{OperationId: f.NewID(), Subject: subject, Role: role}}}
 }
 
-func (f *Fixture) NewRemoveRole(subject, role string) *pb.Write {
+func (f *WriteFactory) NewRemoveRole(subject, role string) *pb.Write {
 	return &pb.Write{Operation: &pb.Write_RemoveRole{RemoveRole: &pb.RoleRequest{OperationId: f.NewID(), Subject: subject, Role: role}}}
 }
 
-func (f *Fixture) NewRevokeCertificate(serialNumber string) *pb.Write {
+func (f *WriteFactory) NewRevokeCertificate(serialNumber string) *pb.Write {
 	request := &pb.RevokeCertificateRequest{OperationId: f.NewID(), SerialNumber: serialNumber}
 	return &pb.Write{Operation: &pb.Write_RevokeCertificate{RevokeCertificate: request}}
 }
@@ -57,11 +57,11 @@ func (f *Fixture) NewAcceptGrants() *pb.Write {
 	return &pb.Write{Operation: &pb.Write_AcceptGrants{AcceptGrants: request}}
 }
 
-func (f *Fixture) NewPutNode(node *pb.Node) *pb.Write {
+func (f *WriteFactory) NewPutNode(node *pb.Node) *pb.Write {
 	return &pb.Write{Operation: &pb.Write_PutNode{PutNode: &pb.PutNodeRequest{OperationId: f.NewID(), Node: node}}}
 }
 
-func (f *Fixture) NewRemoveNode(name string) *pb.Write {
+func (f *WriteFactory) NewRemoveNode(name string) *pb.Write {
 	return &pb.Write{Operation: &pb.Write_RemoveNode{RemoveNode: &pb.RemoveNodeRequest{OperationId: f.NewID(), Name: name}}}
 }
 
@@ -82,7 +82,7 @@ func (f *Fixture) IssueChain() (alice, bob, carol *pb.Grant) {
 	return alice, bob, f.DelegateGrant(bob, "carol")
 }
 
-func (f *Fixture) NewRetireAuthority(authority string) *pb.Write {
+func (f *WriteFactory) NewRetireAuthority(authority string) *pb.Write {
 	request := &pb.RetireAuthorityRequest{OperationId: f.NewID(), KeyFingerprint: hex.EncodeToString(getTestFingerprint(authority))}
 	return &pb.Write{Operation: &pb.Write_RetireAuthority{RetireAuthority: request}}
 }
@@ -96,15 +96,15 @@ func (f *Fixture) NewAcceptTime(presentTime model.Time) *pb.Write {
 	return &pb.Write{Operation: &pb.Write_AcceptTime{AcceptTime: request}}
 }
 
-func (f *Fixture) NewSuspension(subject string) *pb.Write {
+func (f *WriteFactory) NewSuspension(subject string) *pb.Write {
 	return &pb.Write{Operation: &pb.Write_SuspendSubject{SuspendSubject: &pb.SuspensionRequest{OperationId: f.NewID(), Subject: subject}}}
 }
 
-func (f *Fixture) NewReinstatement(subject string) *pb.Write {
+func (f *WriteFactory) NewReinstatement(subject string) *pb.Write {
 	return &pb.Write{Operation: &pb.Write_ReinstateSubject{ReinstateSubject: &pb.SuspensionRequest{OperationId: f.NewID(), Subject: subject}}}
 }
 
-func (f *Fixture) NewAuditRetention(maxAge time.Duration, maxBytes uint64) *pb.Write {
+func (f *WriteFactory) NewAuditRetention(maxAge time.Duration, maxBytes uint64) *pb.Write {
 	request := &pb.SetAuditRetentionRequest{
 		OperationId: f.NewID(),
 		Retention:   &pb.AuditRetention{MaxAge: durationpb.New(maxAge), MaxBytes: maxBytes},
@@ -115,7 +115,7 @@ func (f *Fixture) NewAuditRetention(maxAge time.Duration, maxBytes uint64) *pb.W
 const ImportLifetime = 30 * 24 * time.Hour
 
 // NewImport returns a row of an import whose last row expires ImportLifetime after StartTime.
-func (f *Fixture) NewImport(subject string, lifetime time.Duration, edits ...func(*pb.GrantRequest)) *pb.Write {
+func (f *WriteFactory) NewImport(subject string, lifetime time.Duration, edits ...func(*pb.GrantRequest)) *pb.Write {
 	write := f.NewGrant(subject, 0)
 	request := write.GetGrant()
 	request.Ttl, request.ExpiresAt = nil, StartTime.Add(lifetime).ToProto()

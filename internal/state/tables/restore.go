@@ -68,7 +68,7 @@ func (t *Transaction) LowerFloor(
 	t.lowerPurgeTimes(presentTime)
 	// The revocations of tokens that had expired by the old floor may be deleted. The cutoff refuses
 	// all such tokens of a provider with a correct clock, and the audit log names those of any other.
-	t.putValue(tokenCutoffKey, t.getMutableAccess().RaiseTokenCutoff(presentTime, t.Summary.Floor))
+	t.putValue(tokenCutoffKey, t.getMutableAccess().Tokens.RaiseTokenCutoff(presentTime, t.Summary.Floor))
 	t.rewindAudit(floor, closeOperation)
 	// The accepted time may be the wrong one, and would admit the same step again.
 	t.Summary.Floor, t.Summary.AcceptedTime = floor, 0
@@ -144,7 +144,8 @@ func (t *Transaction) rewindAudit(floor model.Time, closeOperation func(caller s
 		for _, call := range record.GetCalls() {
 			for _, event := range call.GetEvents() {
 				closeOperation(call.GetCaller().GetSubject(), event.GetWrite())
-				if id := event.GetWrite().GetRevokeToken().GetTokenId(); id != "" && event.ErrorReason == "" && !t.Summary.Access.IsTokenRevoked(id) {
+				if id := event.GetWrite().GetRevokeToken().GetTokenId(); id != "" && event.ErrorReason == "" &&
+					!t.Summary.Access.Tokens.IsTokenRevoked(id) {
 					t.putRevokedToken(access.RevokedToken{ID: id, Revoker: call.GetCaller().GetSubject()})
 				}
 			}

@@ -18,24 +18,24 @@ func newRevokedTokenKey(token access.RevokedToken) []byte {
 
 func (l loader) loadRevokedTokens(policy *access.Policy) {
 	if cutoff := (&wire.Caller{}); l.getValue(tokenCutoffKey, cutoff) {
-		policy.RaiseTokenCutoff(model.Time(cutoff.IssuedUnixNanos), model.Time(cutoff.NotAfterUnixNanos))
+		policy.Tokens.RaiseTokenCutoff(model.Time(cutoff.IssuedUnixNanos), model.Time(cutoff.NotAfterUnixNanos))
 	}
 	l.loadNames(keyspace.PrefixRevokedToken, func(name string) {
 		idLength := min(len(name), model.TokenIDLength)
-		policy.RevokeToken(access.RevokedToken{ID: name[:idLength], Revoker: name[idLength:]})
+		policy.Tokens.RevokeToken(access.RevokedToken{ID: name[:idLength], Revoker: name[idLength:]})
 	})
 }
 
 // RevokeToken refuses a token that is not revoked yet, and deletes some that have expired.
 func (t *Transaction) RevokeToken(token access.RevokedToken) {
 	policy := t.getMutableAccess()
-	for _, expired := range policy.RemoveExpiredTokens(t.Summary.Floor, purgedTokensPerRevocation) {
+	for _, expired := range policy.Tokens.RemoveExpiredTokens(t.Summary.Floor, purgedTokensPerRevocation) {
 		t.deleteKey(newRevokedTokenKey(expired))
 	}
 	t.putRevokedToken(token)
 }
 
 func (t *Transaction) putRevokedToken(token access.RevokedToken) {
-	t.getMutableAccess().RevokeToken(token)
+	t.getMutableAccess().Tokens.RevokeToken(token)
 	t.putKey(newRevokedTokenKey(token))
 }

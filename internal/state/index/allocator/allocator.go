@@ -57,6 +57,7 @@ type Allocator struct {
 	Barrier          WriteBarrier
 }
 
+// GetAddress returns the address of the word at ref. Any goroutine may call it.
 func (a *Allocator) GetAddress(ref Reference) unsafe.Pointer {
 	return unsafe.Add(a.chunks[ref>>chunkBits], uintptr(ref&(1<<chunkBits-1))*WordBytes)
 }

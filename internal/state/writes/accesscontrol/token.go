@@ -30,12 +30,12 @@ func (o revokeTokenOperation) ExecuteWrite(e *execution.Context) *apierror.Error
 		if o.TokenId != e.Caller.GetTokenId() {
 			return refusal
 		}
-		if policy.CountRevokedTokens(subject, e.Summary.Floor) >= MaxRevokedTokenCount {
+		if policy.Tokens.CountRevokedTokens(subject, e.Summary.Floor) >= MaxRevokedTokenCount {
 			return apierror.New(apierror.LimitExceeded, "%s has reached the limit of %d revoked tokens that have not expired",
 				model.Quote(subject), MaxRevokedTokenCount)
 		}
 	}
-	isNew := !policy.IsTokenRevoked(o.TokenId)
+	isNew := !policy.Tokens.IsTokenRevoked(o.TokenId)
 	e.RecordRemoval(&pb.Removal{Matched: isNew})
 	if isNew {
 		e.RevokeToken(access.RevokedToken{ID: o.TokenId, Revoker: subject})

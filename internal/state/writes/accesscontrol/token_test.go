@@ -57,7 +57,7 @@ func TestRevokedTokensAreBoundedAndDeletedAfterTheirExpiry(t *testing.T) {
 		revokeNewToken("alice", -1, apierror.LimitExceeded)
 		revokeNewToken("bob", 0, statetest.Succeeded)
 		f.ReopenMachine(state.Options{})
-		storedCount := f.Machine.GetSummary().Access.CountRevokedTokens("alice", model.MinTime)
+		storedCount := f.Machine.GetSummary().Access.Tokens.CountRevokedTokens("alice", model.MinTime)
 		testutil.RequireEqual(t, "the stored tokens", storedCount, accesscontrol.MaxRevokedTokenCount)
 		f.Now = f.Now.Add(2 * time.Hour)
 	}

@@ -1,0 +1,86 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"polaris.example/grantd/internal/state"
+	"polaris.example/grantd/internal/state/kv"
+	"polaris.example/grantd/internal/state/tables"
+	"polaris.example/grantd/internal/storage/digestkv"
+	"polaris.example/grantd/internal/wire"
+)
+
+// storeDirectory names, opens and removes the stores of a volume. It does not know which of them a Disk uses.
+type storeDirectory struct {
+	volume  kv.Volume
+	options Options
+	// lastGeneration is the highest generation in any store's name.
+	lastGeneration atomic.Uint64
+}
+
+func (d *storeDirectory) newStoreName(prefix string) string {
+	return fmt.Sprintf("%s%08d", prefix, d.lastGeneration.Add(1))
+}
+
+func (d *storeDirectory) newManifest(stateName string, format tables.Format, retainOlderStores bool) *wire.DiskManifest {
+	return &wire.DiskManifest{
+		FormatVersion: uint32(format), ClusterId: d.options.Identity.ClusterID, Node: d.options.Identity.Node,
+		StateStore: stateName, RetainOlderStores: retainOlderStores,
+	}
+}
+
+// resumeState opens an existing state store.
+func (d *storeDirectory) resumeState(name string) (*stateStore, error) {
+	names, err := d.volume.List()
+	if err != nil {
+		return nil, err
+	}
+	if !slices.Contains(names, name) {
+		return nil, fmt.Errorf("%w: state store %q is missing", kv.ErrCorrupt, name)
+	}
+	return d.openState(name, d.loadMachine)
+}
+
+func (d *storeDirectory) loadMachine(store kv.Store) (*state.Machine, error) {
+	return state.Open(store, d.options.State)
+}
+
+func (d *storeDirectory) openState(name string, openMachine func(kv.Store) (*state.Machine, error)) (*stateStore, error) {
+	base, err := d.volume.Open(name, kv.ProfileState)
+	if err != nil {
+		return nil, err
+	}
+	store, err := digestkv.OpenStore(base)
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("verify store %q: %w", name, err), base.Close())
+	}
+	machine, err := openMachine(store)
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("load store %q: %w", name, err), store.Close())
+	}
+	return &stateStore{name: name, store: store, machine: machine}, nil
+}
+
+// removeStores removes the stores of this package that isObsolete selects. A
+// failure only wastes space until the next Open, so it is logged and not returned.
+func (d *storeDirectory) removeStores(isObsolete func(name string) bool) {
+	names, err := d.volume.List()
+	for _, name := range names {
+		if parseGeneration(name) != 0 && isObsolete(name) {
+			err = errors.Join(err, d.volume.Remove(name))
+		}
+	}
+	if err != nil {
+		d.options.Logger.Warn("cannot remove obsolete stores", "error", err)
+	}
+}
+
+// discardState closes and removes a state store that the manifest does not name.
+func (d *storeDirectory) discardState(obsolete *stateStore) {
+	if err := errors.Join(obsolete.store.Close(), d.volume.Remove(obsolete.name)); err != nil {
+		d.options.Logger.Warn("cannot remove obsolete store", "store", obsolete.name, "error", err)
+	}
+}
