@@ -19,7 +19,10 @@ type benchReport struct {
 	CPUPerCheck        float64          `json:"cpu_per_check_us"`
 	FailureCounts      map[string]int64 `json:"failure_counts"`
 	Faults             []struct{ Nodes []string }
-	WriteCost          struct {
+	Deployment         struct {
+		OmitsOutageDeclaration bool `json:"omit_outage_declaration"`
+	}
+	WriteCost struct {
 		AllocationsPerWrite float64 `json:"allocations_per_write"`
 	} `json:"write_cost"`
 	Noisy []struct {
@@ -71,6 +74,9 @@ func TestVMWorkloadRunsThroughAFreeze(t *testing.T) {
 		"--scale", "0.0005", "--write-rate", "200", "--duration", "3s", "--write-cost-duration", "1s", "--faults", "freeze-two-of-site")
 	if len(report.Faults) != 1 || report.VerifiedCheckCount < 1500 || report.ViolationCount != 0 || report.WriteCost.AllocationsPerWrite == 0 {
 		t.Errorf("report = %+v, expected one fault, a verified check of each grant, no violation and the cost of a write", report)
+	}
+	if !report.Deployment.OmitsOutageDeclaration {
+		t.Error("the cluster declares max_unconfirmed_outage, which init does not")
 	}
 }
 

@@ -101,3 +101,33 @@ An idle 32-core VM, 50,000 grants, 5,000 connections, 8 s, one run each:
 
 The replica's CPU per check is 10 µs higher with four. My guess is that one process sends in bursts, which share a wake-up. Figures from the two
 generators must therefore not be compared; `--executable` runs an old replica under the current generator.
+
+## A processor for each pacer
+
+The generator saturated before the cluster did, even with idle cores. I expected its CPU per check to be the cause, and that was wrong.
+A profile against the no-op server, at 1,000 hosts and about 17,000 checks/s, gave about 80 µs per check. Of that, 33% is the `write` system call,
+which on loopback includes the receiver's TCP work; 17% is the SDK's receiving, 18% the Go scheduler and 8% `nanosleep`.
+Drawing and recording a check take under 5%. A write cost 425 µs at 1,200 writes/s, spread over system calls, grpc-go and stack growth.
+
+The cause was the scheduler. A pacer sleeps for about 170 µs in a system call, and I infer that the runtime rarely takes its processor
+away in that time. With as many pacers as processors, none is idle to poll the network, and answers wait in their sockets.
+
+`bench --target noop --replica-cores 0 --grants 50000 --connections 2000 --check-rate 20000 --duration 4s`, with the servers and
+the generator on the same four cores of a busy VM. The runs within each group of rows alternated.
+
+| Variant | Check p99, ms | Lateness p99, ms | Generator's CPU per check, µs |
+|---|---|---|---|
+| Before | 158, 123, 137 | 34, 23, 29 | 94, 90, 92 |
+| Pacers without locked threads | 135, 2.8, 160 | 31, 0.6, 34 | 90, 83, 88 |
+| `GOMAXPROCS=16`, also for the servers | 5.8, 3.3, 2.2 | 2.9, 1.8, 1.3 | 89, 89, 87 |
+| | | | |
+| Before | 120, 137, 154 | 15, 25, 26 | 87, 86, 82 |
+| **`GOMAXPROCS` = cores + pacers (chosen)** | 1.3, 1.1, 1.2 | 0.6, 0.5, 0.5 | 91, 95, 92 |
+
+It costs 8% more CPU. The CPU per check was not reduced, because little of it is the generator's own. Extrapolated, 1M checks/s
+need up to 90 cores, and fewer to the extent that the busy hosts coalesce their checks.
+
+## Retrying writes of unknown outcome
+
+After a write overload, the generator retried such writes in batches of 1,000. The cluster refuses a write if a later one of its batch
+has already run on the same target, so `bench` failed. Concurrent writes have no order, and each is now retried in a call of its own.
