@@ -97,13 +97,11 @@ func (s *cascadeSearch) countElevations(group string) {
 	}
 	for _, request := range readItems(s, s.page.newRequestFetcher(&pb.ListRequestsRequest{Scope: pb.ListRequestsRequest_ALL}), mayDepend) {
 		fetchGrants := s.page.newGrantFetcher(&pb.ListGrantsRequest{Subject: request.GetRequester(), Resource: request.GetResource()})
-		isEndingGrant := func(g *pb.Grant) bool {
-			// The grant of a requester with several paths lists no membership, and ends only if this is the last path.
-			isRequested := g.GetGrantId() == request.GetGrantId()
-			s.isIncomplete = s.isIncomplete || isRequested && len(g.GetMembershipIds()) == 0
-			return isRequested && s.dependsOnEnding(g)
-		}
-		if request.GetStoredGroup() == group || len(readItems(s, fetchGrants, isEndingGrant)) > 0 {
+		isEndingGrant := func(g *pb.Grant) bool { return g.GetGrantId() == request.GetGrantId() && s.dependsOnEnding(g) }
+		// The request lists a replaceable path, and its grant a fixed one.
+		path := request.GetMembershipIds()
+		if request.GetStoredGroup() == group || slices.ContainsFunc(path, func(id string) bool { return s.isEnding[id] }) ||
+			len(path) == 0 && len(readItems(s, fetchGrants, isEndingGrant)) > 0 {
 			s.elevationCount++
 		}
 	}

@@ -5,8 +5,8 @@ var (
 	MaxAccessIsEnforced = newRule(Format5, "MaxAccessIsEnforced")
 	// ExtensionsRequeueNotifications keeps the undelivered webhook message of break-glass access queued when any request extends it.
 	ExtensionsRequeueNotifications = newRule(Format5, "ExtensionsRequeueNotifications")
-	// AccessEndsWithLastPath applies to a requester that belongs to an entitlement's stored groups
-	// along several paths of memberships. Its access ends with the last of them, and not with the longest.
+	// AccessEndsWithLastPath applies to a requester that belongs to an entitlement's stored groups. Its access
+	// ends with its last path of memberships to them, and not with the path that it had at the request.
 	AccessEndsWithLastPath = newRule(Format5, "AccessEndsWithLastPath")
 	// RevocationsRecordClockOutage stores whether the revocation of a subject ran without a clock, for the counts in its result.
 	RevocationsRecordClockOutage = newRule(Format5, "RevocationsRecordClockOutage")

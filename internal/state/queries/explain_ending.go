@@ -26,6 +26,9 @@ func (e *explainer) findEnding(record entity.Grant, visibleLength int) *pb.Endin
 		return describeLink(record, &pb.Ending{Cause: pb.Ending_EXPIRY, EndedAt: record.GetValidity().ExpiresAt.ToProto()})
 	}
 	if record.RevokedIndex == revokedIndex {
+		if ending := e.findEndingAmong(e.listReplaceableLinks(record), revokedIndex, visibleLength); ending != nil {
+			return ending
+		}
 		ending := newEnding(pb.Ending_REVOCATION, revokedIndex, record.Revocation)
 		if record.RootOfGroup != "" && !e.isAuditor(e.caller) {
 			ending.Reason = ""
@@ -43,7 +46,22 @@ func (e *explainer) findEnding(record entity.Grant, visibleLength int) *pb.Endin
 	if visibleLength == 1 && len(record.RequestKey) == 0 {
 		return nil
 	}
-	for _, id := range append(record.GetPath(), entity.ParseOptionalID(record.ParentKey)) {
+	return e.findEndingAmong(append(record.GetPath(), entity.ParseOptionalID(record.ParentKey)), revokedIndex, visibleLength)
+}
+
+// listReplaceableLinks returns the memberships and the group's root whose removal revokes record by a derived write.
+func (e *explainer) listReplaceableLinks(record entity.Grant) []model.ID {
+	path := e.view.Requests.GetReplaceablePath(record)
+	if path == nil {
+		return nil
+	}
+	q, _ := e.view.Requests.FindRequestOfGrant(record)
+	return append(path, e.view.Groups.GetRootID(q.StoredGroup))
+}
+
+// findEndingAmong returns the ending of the first of linkIDs that was revoked at revokedIndex, or nil.
+func (e *explainer) findEndingAmong(linkIDs []model.ID, revokedIndex uint64, visibleLength int) *pb.Ending {
+	for _, id := range linkIDs {
 		if e.view.Grants.GetRevokedIndex(id) != revokedIndex {
 			continue
 		}

@@ -67,18 +67,33 @@ func (v *View) CanAddDependencies(shards DependencyShards, path model.Path, maxL
 	return !slices.ContainsFunc(hashes, func(hash uint64) bool { return len(shards[byte(hash)].Dependencies)+len(hashes) > maxLength })
 }
 
-// AddDependencies makes the active request q depend, in shards, on each membership and group of path. It fails if a shard is full.
+// AddDependencies makes the grant of q, or q itself if it is pending, depend in
+// shards on each membership and group of path. It fails if a shard is full.
 func (v *View) AddDependencies(shards DependencyShards, q entity.Request, path model.Path) (isAdded bool) {
+	id, expiresAt := q.ID, q.ApprovalDeadline
+	if q.GrantId != "" {
+		id, expiresAt = q.ParseGrantID(), q.ExpiresAt
+	}
 	for _, hash := range v.loadTargets(shards, path) {
 		stored := shards[byte(hash)]
 		if len(stored.Dependencies) >= MaxShardLength {
 			return false
 		}
 		stored.Dependencies = append(stored.Dependencies, &wire.StoredDependencies_Dependency{
-			TargetHash: hash, GrantKey: q.ParseGrantID().AppendKey(nil), ExpiresAtUnixNanos: int64(model.TimeFromProto(q.ExpiresAt)),
+			TargetHash: hash, GrantKey: id.AppendKey(nil), ExpiresAtUnixNanos: int64(model.TimeFromProto(expiresAt)),
 		})
 	}
 	return true
+}
+
+// DropPendingDependencies undoes, in shards, AddDependencies for the pending request q and its stored path.
+func (t RequestTable) DropPendingDependencies(shards DependencyShards, q entity.Request) {
+	for _, hash := range t.view.loadTargets(shards, t.getStoredPath(q, 0)) {
+		stored := shards[byte(hash)]
+		stored.Dependencies = slices.DeleteFunc(stored.Dependencies, func(d *wire.StoredDependencies_Dependency) bool {
+			return model.IDFromKey(d.GrantKey) == q.ID
+		})
+	}
 }
 
 // PutDependencies stores shards.
@@ -108,7 +123,7 @@ func dropDuplicates(stored *wire.StoredDependencies) {
 	})
 }
 
-// RemoveDependencies deletes those on target, and returns the IDs of their grants.
+// RemoveDependencies deletes those on target, and returns the IDs of their grants and pending requests.
 func (t *Transaction) RemoveDependencies(target DependencyTarget) (grantIDs []model.ID) {
 	hash := target.computeHash()
 	stored, isPruned := t.getDependencies(byte(hash))

@@ -1,7 +1,7 @@
 package tables
 
 import (
-	"slices"
+	"math"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
@@ -19,32 +19,39 @@ func (t RequestTable) FindPresentPath(q entity.Request) (_ Eligibility, exists b
 // GetEligibility returns the memberships that make the requester of q eligible.
 // The path expires at 0 if one was removed, and at MaxGrantTime if q needs no stored group.
 func (t RequestTable) GetEligibility(q entity.Request) Eligibility {
-	stored := Eligibility{Group: q.StoredGroup, Path: t.getStoredPath(q)}
-	if stored.Path.ExpiresAt > t.view.Summary.Floor || !q.Stored.HasReplaceablePath {
-		return stored
+	stored := Eligibility{Group: q.StoredGroup, Path: t.getStoredPath(q, math.MaxUint64)}
+	// Only a valid stored path shows that the requester has been eligible without a gap.
+	if q.Stored.HasReplaceablePath && stored.Path.ExpiresAt > t.view.Summary.Floor && stored.Path.ExpiresAt < entity.MaxGrantTime {
+		if present, _ := t.FindPresentPath(q); present.Path.ExpiresAt > stored.Path.ExpiresAt {
+			return present
+		}
 	}
-	// No write updates the path of a pending request. Another one counts only if it has existed since the request.
-	present, exists := t.FindPresentPath(q)
-	if !exists || present.Path.NotBefore > model.TimeFromProto(q.CreatedAt) ||
-		slices.MaxFunc(present.Path.Memberships, model.ID.Compare).Compare(q.ID) > 0 {
-		return stored
-	}
-	return present
+	return stored
 }
 
-func (t RequestTable) getStoredPath(q entity.Request) model.Path {
-	if q.StoredGroup != "" && t.view.Groups.GetGroup(q.StoredGroup).DeletedIndex != 0 {
+// getStoredPath ignores the removals from logIndex on.
+func (t RequestTable) getStoredPath(q entity.Request, logIndex uint64) model.Path {
+	isRemoved := func(removalIndex uint64) bool { return removalIndex != 0 && removalIndex < logIndex }
+	if q.StoredGroup != "" && isRemoved(t.view.Groups.GetGroup(q.StoredGroup).DeletedIndex) {
 		return model.Path{}
 	}
 	path := model.Path{ExpiresAt: entity.MaxGrantTime}
 	for _, key := range q.Stored.PathKeys {
 		membership, exists := t.view.Grants.FindMembership(entity.ParseOptionalID(key))
-		if !exists || t.view.Grants.GetRevokedIndex(membership.ID) != 0 {
+		if !exists || isRemoved(t.view.Grants.GetRevokedIndex(membership.ID)) {
 			return model.Path{}
 		}
 		path.Memberships, path.ExpiresAt = append(path.Memberships, membership.ID), min(path.ExpiresAt, membership.GetValidity().ExpiresAt)
 	}
 	return path
+}
+
+// FindUndecidedRequest returns the request with id if no write has decided it, and its path was valid before the present log entry.
+func (t RequestTable) FindUndecidedRequest(id model.ID) (_ entity.Request, exists bool) {
+	stored := &wire.StoredRequest{}
+	t.view.getValue(newRequestKey(id), stored)
+	q := entity.Request{ID: id, AccessRequest: stored.GetRequest(), Stored: stored}
+	return q, q.GetState() == pb.AccessRequest_PENDING && t.getStoredPath(q, t.view.Summary.Index).ExpiresAt > t.view.Summary.Floor
 }
 
 // GetMembershipEnd returns the expiry of the path of GetEligibility.
@@ -55,4 +62,17 @@ func (t RequestTable) GetMembershipEnd(q entity.Request) model.Time {
 // SetEligibility stores eligibility in q, in memory.
 func SetEligibility(q entity.Request, eligibility Eligibility) {
 	q.StoredGroup, q.Stored.PathKeys = eligibility.Group, entity.EncodeIDs(eligibility.Path.Memberships)
+	if q.MembershipIds = nil; q.Stored.HasReplaceablePath {
+		q.MembershipIds = entity.MembershipIDKind.FormatIDs(eligibility.Path.Memberships...)
+	}
+}
+
+// GetReplaceablePath returns nil unless g belongs to a request with a replaceable path.
+func (t RequestTable) GetReplaceablePath(g entity.Grant) (memberships []model.ID) {
+	if q, _ := t.FindRequestOfGrant(g); q.Stored.GetHasReplaceablePath() {
+		for _, key := range q.Stored.PathKeys {
+			memberships = append(memberships, entity.ParseOptionalID(key))
+		}
+	}
+	return memberships
 }

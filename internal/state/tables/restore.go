@@ -2,6 +2,7 @@ package tables
 
 import (
 	"cmp"
+	"slices"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
@@ -79,16 +80,15 @@ func (t *Transaction) LowerFloor(
 // endGrantsAfter ends the grants that have expired by the old floor, started between floor and it, or were renewed after
 // presentTime. Their validity may count from a wrong time, which would otherwise recur in the future.
 func (t *Transaction) endGrantsAfter(floor, presentTime model.Time) (endedCount int) {
-	oldFloor, shortenedEnds := t.Summary.Floor, map[model.ID]model.Time{}
-	t.scanPrefix([]byte{keyspace.PrefixGrant}, func(key, value []byte) bool {
-		g := entity.Grant{ID: parseTrailingID(key), StoredGrant: &wire.StoredGrant{}}
-		if !t.decodeValue(key, value, g.StoredGrant) {
-			return false
-		}
-		period := g.GetValidity()
+	oldFloor, shortenedEnds, isEndedMembership := t.Summary.Floor, map[model.ID]model.Time{}, map[model.ID]bool{}
+	endGrant := func(g entity.Grant, replaceablePath []model.ID) {
+		key, period := newGrantKey(g.ID), g.GetValidity()
 		hasEnded := period.ExpiresAt <= oldFloor || floor < period.NotBefore && period.NotBefore <= oldFloor ||
-			presentTime < model.Time(g.RenewedUnixNanos)
-		t.shortenGrant(g, floor, shortenedEnds)
+			presentTime < model.Time(g.RenewedUnixNanos) || slices.ContainsFunc(replaceablePath, func(id model.ID) bool { return isEndedMembership[id] })
+		t.shortenGrant(g, replaceablePath, floor, shortenedEnds)
+		if hasEnded && g.MemberOf != "" {
+			isEndedMembership[g.ID] = true
+		}
 		switch {
 		case period.ExpiresAt <= oldFloor.Add(-model.RetryWindow):
 			// Its parent, or the revocation of its subject, may already be reclaimed.
@@ -97,26 +97,42 @@ func (t *Transaction) endGrantsAfter(floor, presentTime model.Time) (endedCount 
 			g.RevokedIndex = t.Summary.Index
 			t.putValue(key, g.StoredGrant)
 		default:
-			return true
+			return
 		}
 		if period.ExpiresAt > floor {
 			endedCount++
 		}
+	}
+	// The memberships of a replaceable path can have higher IDs than its grants, which are never parents.
+	var elevations []entity.Grant
+	var paths [][]model.ID
+	t.scanPrefix([]byte{keyspace.PrefixGrant}, func(key, value []byte) bool {
+		switch g := (entity.Grant{ID: parseTrailingID(key), StoredGrant: &wire.StoredGrant{}}); {
+		case !t.decodeValue(key, value, g.StoredGrant):
+			return false
+		case t.Requests.GetReplaceablePath(g) != nil:
+			elevations, paths = append(elevations, g), append(paths, t.Requests.GetReplaceablePath(g))
+		default:
+			endGrant(g, nil)
+		}
 		return true
 	})
+	for index, g := range elevations {
+		endGrant(g, paths[index])
+	}
 	return endedCount
 }
 
 // shortenGrant counts a renewal after floor from floor, because the clocks may have been ahead by the difference.
-// It keeps g within the shortenedEnds of its parent and its memberships, which have lower IDs, and adds its own.
+// It keeps g within the shortenedEnds of its parent and its memberships, and adds its own.
 // The listing entries and the quota keep their bucket, which is an upper bound of the end.
-func (t *Transaction) shortenGrant(g entity.Grant, floor model.Time, shortenedEnds map[model.ID]model.Time) {
+func (t *Transaction) shortenGrant(g entity.Grant, replaceablePath []model.ID, floor model.Time, shortenedEnds map[model.ID]model.Time) {
 	period := g.GetValidity()
 	end := period.ExpiresAt
 	if renewedAt := model.Time(g.RenewedUnixNanos); period.NotBefore <= floor && floor < renewedAt {
 		end = end.Add(floor.Sub(renewedAt))
 	}
-	for _, id := range append(g.GetPath(), g.GetParentID()) {
+	for _, id := range slices.Concat(g.GetPath(), replaceablePath, []model.ID{g.GetParentID()}) {
 		if limit, isShortened := shortenedEnds[id]; isShortened {
 			end = min(end, limit)
 		}

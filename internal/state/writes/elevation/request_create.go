@@ -128,8 +128,8 @@ func (o requestAccessOperation) ExecuteWrite(e *execution.Context) *apierror.Err
 		return apierror.NewInvalid("resource", "is required with actions, because entitlement %q has %d resources", source.Name, len(allowed))
 	}
 	q := o.newRequest(e, source, earlier, o.selectParts(e, allowed, earlier))
+	q.Stored.HasReplaceablePath = requester.Group != "" && e.HasRule(migration.AccessEndsWithLastPath)
 	tables.SetEligibility(q, requester)
-	q.Stored.HasReplaceablePath = hasSeveralPaths(e, q, source)
 	e.DescribeBundle(q.ToChange(), q)
 	if o.Extend {
 		refusal = linkExtension(e, q, earlier, source)

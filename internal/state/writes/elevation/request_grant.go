@@ -30,14 +30,17 @@ func listRemainingActions(e *execution.Context, q entity.Request, source entity.
 // maxReplaceableShardLength bounds the requests for which one removal searches another path. Further ones get a fixed path.
 const maxReplaceableShardLength = 1024
 
-func hasSeveralPaths(e *execution.Context, q entity.Request, source entity.Entitlement) bool {
-	if q.StoredGroup == "" || !e.HasRule(migration.AccessEndsWithLastPath) {
-		return false
+// addPendingDependencies lets a removal find the pending request q, and replace its path.
+func addPendingDependencies(e *execution.Context, q entity.Request) {
+	if !q.Stored.HasReplaceablePath {
+		return
 	}
-	isDeleted := func(group string) bool { return e.Groups.GetGroup(group).DeletedIndex != 0 }
-	snapshot := e.Graph.OpenSnapshot(e.Summary.GetHorizon(), e.Interval)
-	defer snapshot.Close()
-	return snapshot.HasSeveralPaths(q.Requester, slices.DeleteFunc(slices.Clone(source.Requesters.StoredGroups), isDeleted))
+	eligibility, dependencies := e.Requests.GetEligibility(q), tables.DependencyShards{}
+	tables.SetEligibility(q, eligibility)
+	if e.CanAddDependencies(dependencies, eligibility.Path, maxReplaceableShardLength) {
+		e.AddDependencies(dependencies, q, eligibility.Path)
+		e.PutDependencies(dependencies)
+	}
 }
 
 // grantRequest creates or extends the grants of q.
@@ -47,10 +50,10 @@ func grantRequest(e *execution.Context, q entity.Request, source entity.Entitlem
 	extended, isExtension := e.Requests.FindExtendedRequest(q)
 	dependencies := tables.DependencyShards{}
 	if q.Stored.HasReplaceablePath {
+		e.Requests.DropPendingDependencies(dependencies, q)
+		q.Stored.HasReplaceablePath = isExtension || e.CanAddDependencies(dependencies, eligibility.Path, maxReplaceableShardLength)
 		tables.SetEligibility(q, eligibility)
-		if !isExtension {
-			q.Stored.HasReplaceablePath = e.CanAddDependencies(dependencies, eligibility.Path, maxReplaceableShardLength)
-		} else if !e.CanAddDependencies(dependencies, eligibility.Path, tables.MaxShardLength) {
+		if isExtension && !e.CanAddDependencies(dependencies, eligibility.Path, tables.MaxShardLength) {
 			expiresAt, eligibility = model.TimeFromProto(extended.ExpiresAt), tables.Eligibility{} // Its present dependencies end then.
 		}
 	}
@@ -76,8 +79,11 @@ func grantRequest(e *execution.Context, q entity.Request, source entity.Entitlem
 // createGrants creates one grant for each part of q. They cannot be delegated, and their issuer is the caller.
 func createGrants(e *execution.Context, q entity.Request, source entity.Entitlement, expiresAt model.Time) (grants []entity.Grant) {
 	var pathKeys [][]byte
-	if q.StoredGroup != "" && !q.Stored.HasReplaceablePath {
-		pathKeys = append(slices.Clip(q.Stored.PathKeys), findOrAddGroupRoot(e, q.StoredGroup).AppendKey(nil))
+	if q.StoredGroup != "" {
+		// With a replaceable path, the root only records the group's deletion for explanations.
+		if rootID := findOrAddGroupRoot(e, q.StoredGroup); !q.Stored.HasReplaceablePath {
+			pathKeys = append(slices.Clip(q.Stored.PathKeys), rootID.AppendKey(nil))
+		}
 	}
 	for _, part := range q.ListParts() {
 		if len(grants) > 0 {

@@ -2,6 +2,7 @@ package elevation_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"strings"
 	"testing"
 	"time"
@@ -57,6 +58,62 @@ func TestRequestedAccessEndsWithTheLastPath(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestRequestsContinueThroughATeamThatTheRequesterJoinedLater(t *testing.T) {
+	for _, removal := range pathRemovals {
+		f := newTwoTeamsFixture(t, migration.LatestFormat, 1)
+		f.RunWrite("admin", leaveFormat, "sre")
+		active, approvedLater, pending := requestFor(f, "alice", time.Hour), requestFor(f, "alice", time.Hour), requestFor(f, "alice", time.Hour)
+		f.ExpectWrite("bob", f.NewApproval(active.Request), statetest.Succeeded)
+		f.RunWrite("admin", membershipFormat, "sre", "alice", 7000)
+		f.RunWrite("admin", removal, "dba")
+		f.ExpectStoredCheck("alice", "logs", pb.Reason_ALLOWED)
+		f.ExpectWrite("bob", f.NewApproval(approvedLater.Request), statetest.Succeeded)
+		f.ExpectState(pending.Request, pb.AccessRequest_PENDING)
+		f.RunWrite("admin", removal, "sre")
+		f.ExpectStoredCheck("alice", "logs", pb.Reason_REVOKED)
+		f.ExpectState(pending.Request, pb.AccessRequest_REVOKED)
+	}
+}
+
+func TestRequestsLastExactlyAsLongAsTheRequesterStaysInTheGroup(t *testing.T) {
+	for seed := range uint64(60) {
+		f, random := newTwoTeamsFixture(t, migration.LatestFormat, 1), rand.New(rand.NewPCG(seed, 0))
+		active, pending := requestFor(f, "alice", time.Hour).Request, requestFor(f, "alice", time.Hour).Request
+		f.ExpectWrite("bob", f.NewApproval(active), statetest.Succeeded)
+		edges := []string{
+			`group: "dba" subject: "alice"`, `group: "engineers" member_group: "dba"`,
+			`group: "sre" subject: "alice"`, `group: "engineers" member_group: "sre"`,
+		}
+		hasEdge, expectedStates := []bool{true, true, true, true}, []pb.AccessRequest_State{pb.AccessRequest_ACTIVE, pb.AccessRequest_PENDING}
+		for range 30 {
+			index := random.IntN(len(edges))
+			if hasEdge[index] = random.IntN(4) > 0; hasEdge[index] {
+				f.RunWrite("admin", `add_member {%s ttl {seconds: %d}}`, edges[index], 7200+random.IntN(90000))
+			} else {
+				f.RunWrite("admin", `remove_member {%s}`, edges[index])
+			}
+			if isMember := hasEdge[0] && hasEdge[1] || hasEdge[2] && hasEdge[3]; !isMember {
+				expectedStates = []pb.AccessRequest_State{pb.AccessRequest_REVOKED, pb.AccessRequest_REVOKED}
+			}
+			f.ExpectState(active, expectedStates[0])
+			f.ExpectState(pending, expectedStates[1])
+		}
+	}
+}
+
+func TestRestoreThatEndsAReplacementPathEndsItsAccess(t *testing.T) {
+	f := newTwoTeamsFixture(t, migration.LatestFormat, 0)
+	f.RunWrite("admin", leaveFormat, "sre")
+	granted := requestFor(f, "alice", time.Hour).Grant
+	lastCorrectTime := f.Now
+	f.AdvanceTime(30 * time.Minute)
+	f.RunWrite("admin", membershipFormat, "sre", "alice", 7200)
+	f.RunWrite("admin", leaveFormat, "dba")
+	testutil.RequireEqual(t, "revoked index before the restore", f.GetRevokedIndex(granted), 0)
+	f.RestoreState(lastCorrectTime)
+	testutil.RequireEqual(t, "the restore has revoked the grant", f.GetRevokedIndex(granted) != 0, true)
 }
 
 func TestRequestedAccessEndsWithItsLongestPathInFormat4(t *testing.T) {

@@ -32,6 +32,7 @@ func enqueueRequest(e *execution.Context, q entity.Request, source entity.Entitl
 	e.PutPendingRequests(q.Requester, append(pending, q))
 	q.ApprovalDeadline = min(e.Summary.Floor.Add(source.ApprovalTimeout.AsDuration()), e.Requests.GetExtensionDeadline(q)).ToProto()
 	e.AddToListing(q, keyspace.PendingListing)
+	addPendingDependencies(e, q)
 	e.Change.Kind = pb.Change_REQUEST_CREATED
 	return nil
 }

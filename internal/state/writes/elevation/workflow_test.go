@@ -117,7 +117,7 @@ func TestBundlesOfOneEntryHaveDistinctGrantsAndWatchEvents(t *testing.T) {
 	}
 	start := queries.GetEndCursor(f.Machine.GetSummary())
 	results := f.ApplyWrites("bob", writes...)
-	testutil.RequireEqual(t, "membership count", len(results[0].Grant.MembershipIds), 2)
+	testutil.RequireEqual(t, "membership count", len(results[0].Request.MembershipIds), 2)
 	events, _, err := f.NewReader().ReadChanges(start, queries.GetEndCursor(f.Machine.GetSummary()))
 	testutil.RequireNoError(t, err)
 	resourcesByGrant := map[string]string{}

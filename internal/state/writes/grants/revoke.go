@@ -71,7 +71,17 @@ func RevokeDependents(e *execution.Context, target tables.DependencyTarget) {
 	}
 	shards := tables.DependencyShards{}
 	for _, id := range e.RemoveDependencies(target) {
-		if dependent, exists := e.Grants.FindGrant(id); exists && e.Grants.GetRevokedIndex(id) == 0 && !replacePath(e, shards, dependent) {
+		dependent, isGrant := e.Grants.FindGrant(id)
+		if !isGrant {
+			if q, isPending := e.Requests.FindUndecidedRequest(id); isPending {
+				replacePath(e, shards, q, e.Summary.Floor+1) // Otherwise the request ends with its stored path.
+			}
+			continue
+		}
+		if e.Grants.GetRevokedIndex(id) != 0 {
+			continue
+		}
+		if q, _ := e.Requests.FindRequestOfGrant(dependent); !replacePath(e, shards, q, dependent.GetValidity().ExpiresAt) {
 			request := &pb.RevokeRequest{GrantId: id.String(), Reason: "no longer in the group that made it a requester of the entitlement"}
 			e.RecordDerivedWrite(&pb.Write{Operation: &pb.Write_Revoke{Revoke: request}}, func() { RevokeGrant(e, dependent) })
 		}
@@ -79,14 +89,13 @@ func RevokeDependents(e *execution.Context, target tables.DependencyTarget) {
 	e.PutDependencies(shards)
 }
 
-// replacePath moves the request of dependent to a remaining path, if it has a replaceable one.
-func replacePath(e *execution.Context, shards tables.DependencyShards, dependent entity.Grant) (isReplaced bool) {
-	q, exists := e.Requests.FindRequestOfGrant(dependent)
-	if !exists || !q.Stored.HasReplaceablePath {
+// replacePath moves q to a remaining path that lasts until minExpiry, if it has a replaceable one.
+func replacePath(e *execution.Context, shards tables.DependencyShards, q entity.Request, minExpiry model.Time) (isReplaced bool) {
+	if !q.Stored.GetHasReplaceablePath() {
 		return false
 	}
 	present, _ := e.Requests.FindPresentPath(q)
-	if present.Path.ExpiresAt < dependent.GetValidity().ExpiresAt || !e.AddDependencies(shards, q, present.Path) {
+	if present.Path.ExpiresAt < minExpiry || !e.AddDependencies(shards, q, present.Path) {
 		return false
 	}
 	tables.SetEligibility(q, present)
