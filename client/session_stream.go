@@ -15,8 +15,8 @@ const (
 	// and sessionEvaluationDuration for each session. A revoke then still ends a session within a second.
 	confirmationTimeout       = 300 * time.Millisecond
 	sessionEvaluationDuration = 10 * time.Microsecond
-	// Each stream that ends before stableStreamDuration doubles the next one's extra timeout, up to maxExtraTimeout.
-	// Registering all sessions again could otherwise prolong the overload that has delayed the confirmation.
+	// Each stream that a late confirmation ends before stableStreamDuration doubles the next one's extra timeout, up to maxExtraTimeout.
+	// Registering all sessions again could otherwise prolong the overload. Each confirmation that needs no extra timeout halves it.
 	stableStreamDuration             = 10 * time.Second
 	minExtraTimeout, maxExtraTimeout = 100 * time.Millisecond, 2 * time.Second
 	// maxRefusedStreamDelay bounds the wait before a refused stream is tried again. The sessions poll meanwhile.
@@ -42,7 +42,9 @@ func (m *sessionMonitor) runStreams() {
 			if readClock()-openedAt >= stableStreamDuration {
 				extraTimeout, retryBackoff = 0, backoff{}
 			}
-			extraTimeout = min(max(2*extraTimeout, minExtraTimeout), maxExtraTimeout)
+			if next.stream != nil {
+				extraTimeout = min(max(2*extraTimeout, minExtraTimeout), maxExtraTimeout)
+			}
 		}
 		var isIdle bool
 		m.updateTable(func(now time.Duration) {
@@ -62,10 +64,11 @@ func (m *sessionMonitor) runStreams() {
 
 // streamFollower is the state of one call of followStream.
 type streamFollower struct {
-	monitor      *sessionMonitor
-	stream       *sessionStream
-	extraTimeout time.Duration
-	requests     chan *pb.SessionStreamRequest
+	monitor *sessionMonitor
+	stream  *sessionStream
+	// The timeout of the last request is the sum of these two.
+	baseTimeout, extraTimeout time.Duration
+	requests                  chan *pb.SessionStreamRequest
 	// timer measures the timeout of a confirmation while isAwaitingConfirmation, and otherwise the time until the next request.
 	timer                  *time.Timer
 	isAwaitingConfirmation bool
@@ -147,7 +150,8 @@ func (f *streamFollower) sendNextRequest(isDue bool) (isNeeded bool) {
 	m.mutex.Unlock()
 	if f.isAwaitingConfirmation = request != nil; request != nil {
 		roundTrip := time.Duration(f.stream.replica.roundTrip.Load())
-		f.timer.Reset(roundTrip + confirmationTimeout + f.extraTimeout + time.Duration(sessionCount)*sessionEvaluationDuration)
+		f.baseTimeout = roundTrip + confirmationTimeout + time.Duration(sessionCount)*sessionEvaluationDuration
+		f.timer.Reset(f.baseTimeout + f.extraTimeout)
 		f.requests <- request
 	}
 	return isNeeded
@@ -162,6 +166,9 @@ func (f *streamFollower) handleResponse(response *pb.SessionStreamResponse) {
 	if response.GetConfirmation() != nil {
 		f.stopSearch()
 		f.isAwaitingConfirmation = false
+		if elapsed <= f.baseTimeout {
+			f.extraTimeout /= 2
+		}
 		f.timer.Reset(confirmationInterval - elapsed)
 	}
 }

@@ -213,6 +213,21 @@ func TestRevokeEndsASessionWithinASecondWhileItsReplicaIsSilent(t *testing.T) {
 	})
 }
 
+func TestRevokeEndsASessionWithinASecondAfterManyEarlierFailovers(t *testing.T) {
+	runSessionTest(t, func(f *sessionFixture) {
+		const interval, failoverCount = 4 * time.Second, 6
+		session := f.startSession()
+		for index := range failoverCount + 1 {
+			f.requireOpenUntil(session, time.Duration(index+1)*interval)
+			f.a1.isPaused.Store(index%2 == 0)
+			f.b1.isPaused.Store(index%2 == 1)
+		}
+		f.setGrants()
+		const revokedAt = (failoverCount + 1) * interval
+		f.requireEnd(session, "REVOKED", revokedAt, revokedAt+time.Second)
+	})
+}
+
 func TestSessionEndsEarlierAfterTheClientsClockHasStoodStill(t *testing.T) {
 	runSessionTest(t, func(f *sessionFixture) {
 		session := f.startSession()
