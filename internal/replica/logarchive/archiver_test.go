@@ -186,6 +186,27 @@ func TestVoterServesOnlyArchivedEntriesThatItHasSigned(t *testing.T) {
 	testutil.RequireEqual(t, "continuity", f.ReadLogSegment(request).Continuity, pb.ReadLogSegmentResponse_ABSENT)
 }
 
+func TestVoterServesAnArchivedRestoreOnlyIfAClusterHasContinuedIt(t *testing.T) {
+	f, abandoned := newArchiverFixture(t), newArchiverFixture(t)
+	first := f.disk.GetAppliedPosition()
+	for range 5 {
+		f.commitEntry(&wire.LogEntry{})
+	}
+	testutil.RequireNoError(t, f.disk.Compact(math.MaxUint64))
+	restore, _, err := abandoned.disk.Restore(state.Restore{Admin: statetest.RecoveryCaller, Nodes: f.disk.GetMachine().GetSummary().Nodes})
+	testutil.RequireNoError(t, err)
+	previous, request := first, &pb.ReadLogSegmentRequest{AfterIndex: first.Index, AfterHash: first.Hash[:]}
+	for _, entry := range []*raftpb.Entry{restore, {Index: new(restore.GetIndex() + 1)}} {
+		writer, err := OpenWriter(f.options.Directory)
+		testutil.RequireNoError(t, err)
+		span := Span{Previous: previous, Last: previous.ChainEntry(entry), Entries: []*raftpb.Entry{entry}}
+		testutil.RequireNoError(t, writer.AppendSegment(span, trustedSigner.EncodeSegment(span, &tables.Summary{})))
+		testutil.RequireNoError(t, writer.Close())
+		testutil.RequireEqual(t, "the restore is served", len(f.ReadLogSegment(request).Segment) > 0, entry != restore)
+		previous = span.Last
+	}
+}
+
 // BenchmarkEncodeSegment measures the archive's CPU time and size for each write, in entries of 10 single grants.
 func BenchmarkEncodeSegment(b *testing.B) {
 	const entryCount, writesPerEntry = 500, 10

@@ -42,11 +42,11 @@ func (a *Archiver) ReadLogSegment(request *pb.ReadLogSegmentRequest) *pb.ReadLog
 func (a *Archiver) readArchivedSpan(previous storage.Position) Span {
 	span := Span{Previous: previous, Last: previous}
 	files, _ := listStoredFiles(a.options.Directory) // Another voter answers if this one cannot.
-	files = slices.DeleteFunc(files, func(f storedFile) bool { return f.firstIndex > previous.Index+1 })
-	if len(files) == 0 {
+	earlier := slices.DeleteFunc(slices.Clone(files), func(f storedFile) bool { return f.firstIndex > previous.Index+1 })
+	if len(earlier) == 0 {
 		return span
 	}
-	newest, sizeBytes := &file{source: OpenDirectory(a.options.Directory), path: files[len(files)-1].Name()}, 0
+	newest, sizeBytes := &file{source: OpenDirectory(a.options.Directory), path: earlier[len(earlier)-1].Name()}, 0
 	for segment, err := range newest.readSegments() {
 		// The directory can be on shared storage, so the voter signs again only what it has signed before.
 		if err != nil || !bytes.Equal(segment.Header.SignerKey, a.options.Signer.GetPublicKey()) {
@@ -56,11 +56,34 @@ func (a *Archiver) readArchivedSpan(previous storage.Position) Span {
 			continue
 		}
 		part := segment.selectRange(previous.Index, segment.Last.Index)
-		if part.Previous != span.Last || sizeBytes >= SegmentSize {
+		if part.Previous != span.Last || sizeBytes >= SegmentSize || a.endsWithAbandonedRestore(part, files) {
 			break
 		}
 		span.Entries, span.Last = append(span.Entries, part.Entries...), part.Last
 		sizeBytes += part.GetSize()
 	}
 	return span
+}
+
+// endsWithAbandonedRestore reports whether the last entry of span is a restore that neither the Raft log nor one of files continues.
+// Each voter archives its own restore entry, but the cluster starts from that of the voter with the most recent state.
+func (a *Archiver) endsWithAbandonedRestore(span Span, files []storedFile) bool {
+	if !storage.IsRestoreEntry(span.Entries[len(span.Entries)-1]) || a.disk.ContainsPosition(span.Last) {
+		return false
+	}
+	for index, stored := range files {
+		// The next entry is in a file that starts with it, or in the file of span.
+		if stored.firstIndex > span.Last.Index+1 || index+1 < len(files) && files[index+1].firstIndex <= span.Last.Index {
+			continue
+		}
+		if f := scanFile(
+			OpenDirectory(a.options.Directory),
+			stored.Name(),
+			nil,
+		); f.last.Index > span.Last.Index &&
+			f.containsPosition(span.Last) {
+			return false
+		}
+	}
+	return true
 }
