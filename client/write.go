@@ -120,7 +120,12 @@ func (c *Client) runWrite(ctx context.Context, write *pb.Write) (*pb.WriteResult
 	defer cancel()
 	o := c.newOperation(write, operationID)
 	for {
-		outcome := invokeCall[pb.WriteResult](ctx, c, call{method: method, request: request, hedging: hedging, isRepeated: true})
+		sent := []*pb.Write{write}
+		callContext := moveAllActionsToHeader(ctx, sent)
+		if sent[0] != write {
+			request = sent[0].GetRequestAccess()
+		}
+		outcome := invokeCall[pb.WriteResult](callContext, c, call{method: method, request: request, hedging: hedging, isRepeated: true})
 		if outcome.err == nil {
 			return outcome.response, nil
 		}
@@ -231,6 +236,7 @@ func (c *Client) sendBatch(ctx context.Context, items []batchItem) callOutcome[p
 	for i := range items {
 		request.Writes[i] = items[i].write
 	}
+	ctx = moveAllActionsToHeader(ctx, request.Writes)
 	pendingCount := c.getBatchedCount(request)
 	queueLength := pendingCount.Add(int64(len(items)))
 	defer pendingCount.Add(-int64(len(items)))

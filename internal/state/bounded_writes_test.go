@@ -41,6 +41,8 @@ const (
 	byExpandedSets
 	// byPersonSubjects is the lookup of each subject of one person. No person in these rows has more than two.
 	byPersonSubjects
+	// byLargestPerson is one suspension or reinstatement for each subject of a person with the most subjects.
+	byLargestPerson
 
 	constantStepCount = 500
 )
@@ -50,6 +52,7 @@ func (s *expensiveState) computeMaxStepCount(bound workBound, writeCount int) in
 	for part, partStepCount := range map[workBound]int{
 		byReachedGroups:  100 * s.reachedCount,
 		byPersonSubjects: 2 * 200,
+		byLargestPerson:  tables.MaxPersonSubjectCount * 900,
 		byAssignedGroups: 300 * s.assignedCount,
 		byDecodedSets:    validation.MaxActionSetCount * validation.MaxSetActionCount * model.MaxActionBytes / metering.BytesPerStep,
 		byExpandedSets:   validation.MaxActionSetCount * validation.MaxSetActionCount * metering.StepsPerAction,
@@ -121,6 +124,16 @@ func (s *expensiveState) listBoundedWrites() []boundedWrite {
 		{"admin", `confirm_person {subject: "erin" identity: RETURNING}`, 1, byAssignedGroups, statetest.Succeeded},
 		{"admin", `link_subject {subject: "first" other_subject: "second"}`, 1, byPersonSubjects, statetest.Succeeded},
 		{"admin", `unlink_subject {subject: "second"}`, 1, byPersonSubjects, statetest.Succeeded},
+		{"admin", `link_subject {subject: "P0@x" other_subject: "P1@x"}`, 1, byLargestPerson, statetest.Succeeded},
+		{"admin", `link_subject {subject: "P0@x" other_subject: "P2@x"}`, 1, byLargestPerson, statetest.Succeeded},
+		{"admin", `link_subject {subject: "P0@x" other_subject: "P3@x"}`, 1, byLargestPerson, statetest.Succeeded},
+		{"admin", `link_subject {subject: "P0@x" other_subject: "P4@x"}`, 1, byLargestPerson, statetest.Succeeded},
+		{"admin", `link_subject {subject: "P0@x" other_subject: "P5@x"}`, 1, byLargestPerson, statetest.Succeeded},
+		{"admin", `link_subject {subject: "P0@x" other_subject: "P6@x"}`, 1, byLargestPerson, statetest.Succeeded},
+		{"admin", `link_subject {subject: "P0@x" other_subject: "P7@x"}`, 1, byLargestPerson, statetest.Succeeded},
+		{"admin", `suspend_subject {subject: "P0@x"}`, 1, byLargestPerson, statetest.Succeeded},
+		{"admin", `reinstate_subject {subject: "P0@x"}`, 1, byLargestPerson, statetest.Succeeded},
+		{"admin", `unlink_subject {subject: "P0@x"}`, 1, byLargestPerson, statetest.Succeeded},
 		{"scim", `delete_directory_entry {kind: USER entry_id: "u"}`, 1, byAssignedGroups, statetest.Succeeded},
 		{"admin", `add_role {subject: "job" role: "checker"}`, 1, constantWork, statetest.Succeeded},
 		{"admin", `remove_role {subject: "job" role: "checker"}`, 1, constantWork, statetest.Succeeded},

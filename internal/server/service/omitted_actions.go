@@ -24,5 +24,6 @@ func resolveOmittedActions(ctx context.Context, format migration.Format, request
 	if isConfirmed || len(request.Actions) > 0 || request.EarlierRequestId != "" || format < migration.Format5 {
 		return nil
 	}
-	return apierror.NewInvalid("actions", "is empty; name the actions, or set all_actions to request all that the entitlement allows")
+	return apierror.NewInvalid("actions", "is empty; name the actions, or set all_actions to request all that the entitlement allows; "+
+		"with the grantd command of version 0.4.0, pass --action or upgrade it")
 }

@@ -84,7 +84,9 @@ func (t *Transaction) endGrantsAfter(floor, presentTime model.Time) (endedCount 
 	endGrant := func(g entity.Grant, replaceablePath []model.ID) {
 		key, period := newGrantKey(g.ID), g.GetValidity()
 		hasEnded := period.ExpiresAt <= oldFloor || floor < period.NotBefore && period.NotBefore <= oldFloor ||
-			presentTime < model.Time(g.RenewedUnixNanos) || slices.ContainsFunc(replaceablePath, func(id model.ID) bool { return isEndedMembership[id] })
+			presentTime < model.Time(
+				g.RenewedUnixNanos,
+			) || slices.ContainsFunc(replaceablePath, func(id model.ID) bool { return isEndedMembership[id] })
 		t.shortenGrant(g, replaceablePath, floor, shortenedEnds)
 		if hasEnded && g.MemberOf != "" {
 			isEndedMembership[g.ID] = true
