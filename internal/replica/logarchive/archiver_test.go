@@ -16,6 +16,7 @@ import (
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/replica/resources"
+	"polaris.example/grantd/internal/state"
 	"polaris.example/grantd/internal/state/statetest"
 	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/storage"
