@@ -1,4 +1,4 @@
-# Leaving one of two teams ends requested access (open)
+# Leaving one of two teams ends requested access
 
 - **Found by:** an independent model tester of the connectors and elevation.
 - **Symptom:** Alice is in the requester group through `sre` and `dba`. Her removal from `sre` revokes her active and her pending request.
@@ -7,4 +7,5 @@
   A removal changes only the member's own memberships. To move paths, the removal of a nested group would have to visit the requests of everyone below it, and a removal must be bounded and never refused.
   A search at each check would instead revive access when someone rejoins. Either is a redesign.
 - **Cost:** the error only denies, and the requester can repeat the request at once.
-- **Test:** `TestKnownIssueLeavingOneOfTwoTeamsEndsRequestedAccess`, an expected failure.
+- **Later:** fixed in format 5, as [request-bounds-and-paths.md](../decisions/request-bounds-and-paths.md) describes.
+- **Test:** `TestRequestsLastExactlyAsLongAsTheRequesterStaysInTheGroup`.

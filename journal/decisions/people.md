@@ -59,12 +59,10 @@ was not verified against the service.
 ## Verification
 
 - 1,500 random histories of 80 steps, in formats 2 to 4 and across their rises, gave the same refusals, key counts and final audit hash as version 0.4.0's source.
-- The model test of `person_model_test.go` passed 600 seeds. The suite runs 40.
+- The first model test passed 600 seeds, but missed the bugs in [unconfirmed-activations.md](unconfirmed-activations.md), which describes its replacement.
 - A suspension went from under 500 metered steps to between 570 and 670, because of the lookups of the person.
 - The first version lowered an admin's suspension of a former name to SCIM's without an audit event. A test of the audit replay caught that, so it is now a reinstatement and a suspension.
 
 ## Open
 
-- A suspension is stored with subjects. If a suspended person's only name passes to a new hire and an admin reinstates it, a later user with the first person's ID is not suspended.
-- The console shows dormant roles, but has no form for `ConfirmPerson` or `LinkSubject`.
 - The upgrade's migration revokes the grants of at most about 32,000 case variants, because one log entry has no more positions. It refuses the credentials of all.

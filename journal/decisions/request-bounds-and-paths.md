@@ -29,10 +29,16 @@ A grant's path is fixed in the check index, so leaving one of two teams ended th
 | Alternatives in the check index | Not built. It changes every check's cascade, the agents' feed and the purge. |
 | Issue a new grant at the removal | A revoke of the old ID would report success while the access goes on. |
 | Explicit dependencies for every elevation | Removing one nested group would do unbounded work in a revocation. |
-| Explicit dependencies only for a requester with several paths, up to about 1,000 for each group | Chosen. A removal searches another path, or revokes by a derived write. |
+| Explicit dependencies only for a requester with several paths at its request | Built first. It missed the common case: a requester joins the second team later, and then leaves the first. |
+| Explicit dependencies for up to about 1,000 requests through each group, and a fixed path for further ones | Chosen. A removal searches another path, or revokes by a derived write. |
 
-A requester with one path at its request still depends on that path. A remaining path must last as long as the grant, which cannot be shortened.
-A restore that lowers the floor shortens grants by their fixed path only, so it does not shorten these.
+A remaining path must last as long as the grant, which cannot be shortened.
+
+Three readers had relied on the grant's fixed path, and now read the request's: the explanation of an ending, the console's count of the elevations that
+a group's deletion ends, and a restore that lowers the floor. Existing tests caught only the first.
+
+A pending request first searched another path when it was read, and accepted the longest if that was older than the request. A newer and longer path then hid a valid one, so the
+state went from `REVOKED` back to `PENDING`. No search can show that there was no gap, because the check index has no removed memberships. Pending requests have dependencies too.
 
 The history checker assumed a fixed path. It now requires that such an elevation survives while a path certainly lasts, and ends when certainly none remains. A mutant covers each direction.
 
