@@ -146,7 +146,8 @@ func TestEveryPageRefusesBadInputWithoutAServerError(t *testing.T) {
 	paths := strings.Fields(`request approvals grants grants/x lookup explain audit audit.csv subject groups group entitlements action-sets
 		requests/x/approve requests/x/deny requests/x/cancel requests/x/extend requests/x/repeat grants/x/revoke subject/suspend
 		subject/reinstate subject/revoke groups/create group/delete group/add-member group/remove-member group/add-admin group/remove-admin
-		entitlements/create entitlements/edit entitlements/revoke action-sets/create action-sets/edit`)
+		entitlements/create entitlements/edit entitlements/revoke action-sets/create action-sets/edit
+		subject/link subject/returning subject/new-hire`)
 	invalid := url.Values{}
 	for _, name := range strings.Fields("subject group action resource entitlement name ttl page revision justification parent") {
 		invalid.Set(name, "<i id=x>\x00/**/")

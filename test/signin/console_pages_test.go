@@ -25,6 +25,7 @@ func TestConsolePages(t *testing.T) {
 	s.runAtEachWidth("grant search", testGrantSearch)
 	s.runAtEachWidth("pagination", testPagination)
 	s.runAtEachWidth("suspension", testSuspension)
+	s.runAtEachWidth("people", testPeople)
 	s.runAtEachWidth("explanation", testExplanation)
 	s.runAtEachWidth("audit", testAuditTrail)
 	s.runAtEachWidth("groups", testGroupManagement)
