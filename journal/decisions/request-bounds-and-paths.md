@@ -34,6 +34,14 @@ A grant's path is fixed in the check index, so leaving one of two teams ended th
 
 A remaining path must last as long as the grant, which cannot be shortened.
 
+Each request rewrites its group's shard of dependencies. These are three alternating runs of the state machine on a memory store, on a busy machine:
+
+| Write | Format 4 | Format 5 |
+|---|---|---|
+| A request, with under 100 running through the group | 0.08 to 0.16 ms | 0.18 to 0.27 ms |
+| A request, with 900 to 1,000 running | 0.07 to 0.11 ms | 0.62 to 0.92 ms |
+| Deleting the group with 1,000 running | 0.06 to 0.21 ms | 29 to 39 ms |
+
 Three readers had relied on the grant's fixed path, and now read the request's: the explanation of an ending, the console's count of the elevations that
 a group's deletion ends, and a restore that lowers the floor. Existing tests caught only the first.
 
