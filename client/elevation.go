@@ -97,7 +97,7 @@ func (c *Client) ListSuspendedSubjects(
 	ctx context.Context,
 	request *pb.ListSuspendedSubjectsRequest,
 ) (*pb.ListSuspendedSubjectsResponse, error) {
-	return callEachOnce[pb.ListSuspendedSubjectsResponse](ctx, c, pb.AdminService_ListSuspendedSubjects_FullMethodName, request)
+	return readWholeList[pb.ListSuspendedSubjectsResponse](ctx, c, pb.AdminService_ListSuspendedSubjects_FullMethodName, request)
 }
 
 // ListEntitlements returns one page of entitlements.

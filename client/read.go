@@ -61,7 +61,7 @@ func iteratePages[Request proto.Message, Page interface{ GetNextPageToken() stri
 
 // ListRoles lists role bindings.
 func (c *Client) ListRoles(ctx context.Context, request *pb.ListRolesRequest) (*pb.ListRolesResponse, error) {
-	return callEachOnce[pb.ListRolesResponse](ctx, c, pb.AdminService_ListRoles_FullMethodName, request)
+	return readWholeList[pb.ListRolesResponse](ctx, c, pb.AdminService_ListRoles_FullMethodName, request)
 }
 
 // ListRevokedCertificates lists the serial numbers of revoked client certificates.
@@ -69,7 +69,7 @@ func (c *Client) ListRevokedCertificates(
 	ctx context.Context,
 	request *pb.ListRevokedCertificatesRequest,
 ) (*pb.ListRevokedCertificatesResponse, error) {
-	return callEachOnce[pb.ListRevokedCertificatesResponse](ctx, c, pb.AdminService_ListRevokedCertificates_FullMethodName, request)
+	return readWholeList[pb.ListRevokedCertificatesResponse](ctx, c, pb.AdminService_ListRevokedCertificates_FullMethodName, request)
 }
 
 // GetStatus describes the nearest replica that answers. To address one replica, use

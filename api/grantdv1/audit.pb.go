@@ -157,6 +157,10 @@ const (
 	AuditGap_CHECK_REPLICA AuditGap_Cause = 5
 	// The records were searched, but not all grants that their revocations ended by cascade are known.
 	AuditGap_CASCADE_UNKNOWN AuditGap_Cause = 6
+	// The records are unavailable, so include_inherited omits the memberships that began in them and have since expired.
+	AuditGap_MEMBERSHIPS_UNKNOWN AuditGap_Cause = 7
+	// The membership history exceeds a limit, so include_inherited can omit events, or list some of ended grants.
+	AuditGap_INHERITANCE_LIMIT AuditGap_Cause = 8
 )
 
 // Enum value maps for AuditGap_Cause.
@@ -169,15 +173,19 @@ var (
 		4: "LOST",
 		5: "CHECK_REPLICA",
 		6: "CASCADE_UNKNOWN",
+		7: "MEMBERSHIPS_UNKNOWN",
+		8: "INHERITANCE_LIMIT",
 	}
 	AuditGap_Cause_value = map[string]int32{
-		"CAUSE_UNSPECIFIED": 0,
-		"EXPIRED":           1,
-		"OVER_BUDGET":       2,
-		"FETCHING":          3,
-		"LOST":              4,
-		"CHECK_REPLICA":     5,
-		"CASCADE_UNKNOWN":   6,
+		"CAUSE_UNSPECIFIED":   0,
+		"EXPIRED":             1,
+		"OVER_BUDGET":         2,
+		"FETCHING":            3,
+		"LOST":                4,
+		"CHECK_REPLICA":       5,
+		"CASCADE_UNKNOWN":     6,
+		"MEMBERSHIPS_UNKNOWN": 7,
+		"INHERITANCE_LIMIT":   8,
 	}
 )
 
@@ -961,8 +969,9 @@ type QueryAuditRequest struct {
 	SecurityOnly bool `protobuf:"varint,8,opt,name=security_only,json=securityOnly,proto3" json:"security_only,omitempty"`
 	// A stored group that the change concerns: as the grantee of a grant, or on either side of a membership.
 	Group string `protobuf:"bytes,20,opt,name=group,proto3" json:"group,omitempty"`
-	// Also selects the changes to the grants and the nesting of the groups that subject is in now, directly or not.
-	// A caller that is not an auditor gets only those since it joined, without their writes and reasons.
+	// Also selects the changes that reached subject, or without a subject group, through its groups and action sets.
+	// Membership is judged as of each event, so former and deleted groups count. An auditor also gets the earlier events
+	// of a grant or a nesting that was still live when the member joined. Other callers get no writes and reasons.
 	IncludeInherited bool `protobuf:"varint,21,opt,name=include_inherited,json=includeInherited,proto3" json:"include_inherited,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
@@ -1074,7 +1083,9 @@ type QueryAuditResponse struct {
 	// Empty on the last page. An earlier page can be short or empty.
 	NextPageToken string `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
 	// What this page could not search. The result is complete only if no page has a gap.
-	Gaps          []*AuditGap `protobuf:"bytes,3,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	Gaps []*AuditGap `protobuf:"bytes,3,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	// With include_inherited: the page is empty because the replica is still reading the membership history.
+	IsPreparing   bool `protobuf:"varint,4,opt,name=is_preparing,json=isPreparing,proto3" json:"is_preparing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1128,6 +1139,13 @@ func (x *QueryAuditResponse) GetGaps() []*AuditGap {
 		return x.Gaps
 	}
 	return nil
+}
+
+func (x *QueryAuditResponse) GetIsPreparing() bool {
+	if x != nil {
+		return x.IsPreparing
+	}
+	return false
 }
 
 // AuditGap is a range of records that a result does not fully cover.
@@ -1795,16 +1813,17 @@ const file_grantd_v1_audit_proto_rawDesc = "" +
 	"page_token\x18\a \x01(\tR\tpageToken\x12#\n" +
 	"\rsecurity_only\x18\b \x01(\bR\fsecurityOnly\x12\x14\n" +
 	"\x05group\x18\x14 \x01(\tR\x05group\x12+\n" +
-	"\x11include_inherited\x18\x15 \x01(\bR\x10includeInherited\"\x96\x01\n" +
+	"\x11include_inherited\x18\x15 \x01(\bR\x10includeInherited\"\xb9\x01\n" +
 	"\x12QueryAuditResponse\x12/\n" +
 	"\amatches\x18\x01 \x03(\v2\x15.grantd.v1.AuditMatchR\amatches\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12'\n" +
-	"\x04gaps\x18\x03 \x03(\v2\x13.grantd.v1.AuditGapR\x04gaps\"\xbc\x02\n" +
+	"\x04gaps\x18\x03 \x03(\v2\x13.grantd.v1.AuditGapR\x04gaps\x12!\n" +
+	"\fis_preparing\x18\x04 \x01(\bR\visPreparing\"\xed\x02\n" +
 	"\bAuditGap\x12/\n" +
 	"\x05cause\x18\x01 \x01(\x0e2\x19.grantd.v1.AuditGap.CauseR\x05cause\x12%\n" +
 	"\x0efirst_sequence\x18\x02 \x01(\x04R\rfirstSequence\x12#\n" +
 	"\rlast_sequence\x18\x03 \x01(\x04R\flastSequence\x125\n" +
-	"\bend_time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\aendTime\"|\n" +
+	"\bend_time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\aendTime\"\xac\x01\n" +
 	"\x05Cause\x12\x15\n" +
 	"\x11CAUSE_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aEXPIRED\x10\x01\x12\x0f\n" +
@@ -1812,7 +1831,9 @@ const file_grantd_v1_audit_proto_rawDesc = "" +
 	"\bFETCHING\x10\x03\x12\b\n" +
 	"\x04LOST\x10\x04\x12\x11\n" +
 	"\rCHECK_REPLICA\x10\x05\x12\x13\n" +
-	"\x0fCASCADE_UNKNOWN\x10\x06\"\x81\x03\n" +
+	"\x0fCASCADE_UNKNOWN\x10\x06\x12\x17\n" +
+	"\x13MEMBERSHIPS_UNKNOWN\x10\a\x12\x15\n" +
+	"\x11INHERITANCE_LIMIT\x10\b\"\x81\x03\n" +
 	"\n" +
 	"AuditMatch\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x14\n" +

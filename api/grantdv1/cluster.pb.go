@@ -889,9 +889,11 @@ func (*ConfirmDisksResponse) Descriptor() ([]byte, []int) {
 }
 
 type GetStatusRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Also asks the other nodes for their statuses, which can take two seconds.
+	IncludePeerStatuses bool `protobuf:"varint,1,opt,name=include_peer_statuses,json=includePeerStatuses,proto3" json:"include_peer_statuses,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *GetStatusRequest) Reset() {
@@ -922,6 +924,13 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
 	return file_grantd_v1_cluster_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *GetStatusRequest) GetIncludePeerStatuses() bool {
+	if x != nil {
+		return x.IncludePeerStatuses
+	}
+	return false
 }
 
 type GetStatusResponse struct {
@@ -1016,8 +1025,10 @@ type GetStatusResponse struct {
 	MaxClockUncertainty *durationpb.Duration `protobuf:"bytes,95,opt,name=max_clock_uncertainty,json=maxClockUncertainty,proto3" json:"max_clock_uncertainty,omitempty"`
 	// How long the present write to the log has taken so far; unset while there is none.
 	RunningSyncDuration *durationpb.Duration `protobuf:"bytes,96,opt,name=running_sync_duration,json=runningSyncDuration,proto3" json:"running_sync_duration,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// With include_peer_statuses: the statuses of the other nodes that answered, without their settings and certificates.
+	PeerStatuses  []*GetStatusResponse `protobuf:"bytes,290,rep,name=peer_statuses,json=peerStatuses,proto3" json:"peer_statuses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -1396,6 +1407,13 @@ func (x *GetStatusResponse) GetMaxClockUncertainty() *durationpb.Duration {
 func (x *GetStatusResponse) GetRunningSyncDuration() *durationpb.Duration {
 	if x != nil {
 		return x.RunningSyncDuration
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetPeerStatuses() []*GetStatusResponse {
+	if x != nil {
+		return x.PeerStatuses
 	}
 	return nil
 }
@@ -2206,8 +2224,9 @@ const file_grantd_v1_cluster_proto_rawDesc = "" +
 	"\x15AcceptDataLossRequest\"\x18\n" +
 	"\x16AcceptDataLossResponse\"\x15\n" +
 	"\x13ConfirmDisksRequest\"\x16\n" +
-	"\x14ConfirmDisksResponse\"\x12\n" +
-	"\x10GetStatusRequest\"\xff\x11\n" +
+	"\x14ConfirmDisksResponse\"F\n" +
+	"\x10GetStatusRequest\x122\n" +
+	"\x15include_peer_statuses\x18\x01 \x01(\bR\x13includePeerStatuses\"\xc3\x12\n" +
 	"\x11GetStatusResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x1d\n" +
@@ -2266,7 +2285,8 @@ const file_grantd_v1_cluster_proto_rawDesc = "" +
 	"\tresources\x18Z \x01(\v2\x19.grantd.v1.ResourceStatusR\tresources\x124\n" +
 	"\x16peak_quota_utilization\x18[ \x01(\x01R\x14peakQuotaUtilization\x12M\n" +
 	"\x15max_clock_uncertainty\x18_ \x01(\v2\x19.google.protobuf.DurationR\x13maxClockUncertainty\x12M\n" +
-	"\x15running_sync_duration\x18` \x01(\v2\x19.google.protobuf.DurationR\x13runningSyncDuration\"\x8a\x02\n" +
+	"\x15running_sync_duration\x18` \x01(\v2\x19.google.protobuf.DurationR\x13runningSyncDuration\x12B\n" +
+	"\rpeer_statuses\x18\xa2\x02 \x03(\v2\x1c.grantd.v1.GetStatusResponseR\fpeerStatuses\"\x8a\x02\n" +
 	"\x0eResourceStatus\x12,\n" +
 	"\x12disk_reserve_bytes\x18\x01 \x01(\x04R\x10diskReserveBytes\x12\x19\n" +
 	"\bdisk_low\x18\x02 \x01(\bR\adiskLow\x124\n" +
@@ -2395,21 +2415,22 @@ var file_grantd_v1_cluster_proto_depIdxs = []int32{
 	16, // 25: grantd.v1.GetStatusResponse.resources:type_name -> grantd.v1.ResourceStatus
 	27, // 26: grantd.v1.GetStatusResponse.max_clock_uncertainty:type_name -> google.protobuf.Duration
 	27, // 27: grantd.v1.GetStatusResponse.running_sync_duration:type_name -> google.protobuf.Duration
-	24, // 28: grantd.v1.AuditArchiveStatus.oldest_time:type_name -> google.protobuf.Timestamp
-	24, // 29: grantd.v1.AuthorityStatus.expires_at:type_name -> google.protobuf.Timestamp
-	27, // 30: grantd.v1.AuthorityStatus.idle_duration:type_name -> google.protobuf.Duration
-	1,  // 31: grantd.v1.NodeStatus.node:type_name -> grantd.v1.Node
-	26, // 32: grantd.v1.NodeStatus.interval:type_name -> grantd.v1.Interval
-	1,  // 33: grantd.v1.NodeStatus.committed_node:type_name -> grantd.v1.Node
-	1,  // 34: grantd.v1.NodeStatus.rejected_node:type_name -> grantd.v1.Node
-	24, // 35: grantd.v1.TrustRecord.Revision.time_floor:type_name -> google.protobuf.Timestamp
-	21, // 36: grantd.v1.TrustRecord.Machine.last_change:type_name -> grantd.v1.TrustRecord.Revision
-	0,  // 37: grantd.v1.TrustRecord.Authority.state:type_name -> grantd.v1.TrustRecord.Authority.State
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	15, // 28: grantd.v1.GetStatusResponse.peer_statuses:type_name -> grantd.v1.GetStatusResponse
+	24, // 29: grantd.v1.AuditArchiveStatus.oldest_time:type_name -> google.protobuf.Timestamp
+	24, // 30: grantd.v1.AuthorityStatus.expires_at:type_name -> google.protobuf.Timestamp
+	27, // 31: grantd.v1.AuthorityStatus.idle_duration:type_name -> google.protobuf.Duration
+	1,  // 32: grantd.v1.NodeStatus.node:type_name -> grantd.v1.Node
+	26, // 33: grantd.v1.NodeStatus.interval:type_name -> grantd.v1.Interval
+	1,  // 34: grantd.v1.NodeStatus.committed_node:type_name -> grantd.v1.Node
+	1,  // 35: grantd.v1.NodeStatus.rejected_node:type_name -> grantd.v1.Node
+	24, // 36: grantd.v1.TrustRecord.Revision.time_floor:type_name -> google.protobuf.Timestamp
+	21, // 37: grantd.v1.TrustRecord.Machine.last_change:type_name -> grantd.v1.TrustRecord.Revision
+	0,  // 38: grantd.v1.TrustRecord.Authority.state:type_name -> grantd.v1.TrustRecord.Authority.State
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_grantd_v1_cluster_proto_init() }

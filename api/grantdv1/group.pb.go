@@ -1043,7 +1043,8 @@ func (x *ListGroupsResponse) GetNextPageToken() string {
 	return ""
 }
 
-// ListMembershipsRequest selects the direct memberships that match every filter that is set. Without one, it selects the caller's.
+// ListMembershipsRequest selects the direct memberships that match every filter that is set. Without one, it selects
+// all for an auditor, and the caller's own for anyone else or with include_inherited.
 type ListMembershipsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Group string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`

@@ -472,7 +472,11 @@ type Access struct {
 	// Set with all_grants: the present actions of the grant, sorted, with action sets expanded.
 	Actions []string `protobuf:"bytes,7,rep,name=actions,proto3" json:"actions,omitempty"`
 	// Set with all_grants: the subject's direct groups, besides the first of path, that also lead to the grant.
-	OtherGroups   []string `protobuf:"bytes,8,rep,name=other_groups,json=otherGroups,proto3" json:"other_groups,omitempty"`
+	OtherGroups []string `protobuf:"bytes,8,rep,name=other_groups,json=otherGroups,proto3" json:"other_groups,omitempty"`
+	// Set with all_grants, for a delegation: the grant that it was delegated from.
+	ParentGrantId string `protobuf:"bytes,9,opt,name=parent_grant_id,json=parentGrantId,proto3" json:"parent_grant_id,omitempty"`
+	// Set with all_grants, for an elevation: its access request.
+	RequestId     string `protobuf:"bytes,10,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -561,6 +565,20 @@ func (x *Access) GetOtherGroups() []string {
 		return x.OtherGroups
 	}
 	return nil
+}
+
+func (x *Access) GetParentGrantId() string {
+	if x != nil {
+		return x.ParentGrantId
+	}
+	return ""
+}
+
+func (x *Access) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
 }
 
 // PathLink is one membership on a path.
@@ -664,7 +682,7 @@ const file_grantd_v1_lookup_proto_rawDesc = "" +
 	"\x13ListActionsResponse\x12\x18\n" +
 	"\aactions\x18\x01 \x03(\tR\aactions\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05index\"\x9f\x02\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\"\xe6\x02\n" +
 	"\x06Access\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x1a\n" +
 	"\bresource\x18\x02 \x01(\tR\bresource\x12#\n" +
@@ -674,7 +692,11 @@ const file_grantd_v1_lookup_proto_rawDesc = "" +
 	"\n" +
 	"expires_at\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\texpiresAt\x12\x18\n" +
 	"\aactions\x18\a \x03(\tR\aactions\x12!\n" +
-	"\fother_groups\x18\b \x03(\tR\votherGroups\"\x80\x01\n" +
+	"\fother_groups\x18\b \x03(\tR\votherGroups\x12&\n" +
+	"\x0fparent_grant_id\x18\t \x01(\tR\rparentGrantId\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\n" +
+	" \x01(\tR\trequestId\"\x80\x01\n" +
 	"\bPathLink\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12#\n" +
 	"\rmembership_id\x18\x02 \x01(\tR\fmembershipId\x129\n" +

@@ -55,6 +55,9 @@ type Grant struct {
 	HasWildcards bool `protobuf:"varint,17,opt,name=has_wildcards,json=hasWildcards,proto3" json:"has_wildcards,omitempty"`
 	// For a delegation from a group's grant, or an elevation through a stored group: the memberships that it ends with, lowest first.
 	MembershipIds []string `protobuf:"bytes,18,rep,name=membership_ids,json=membershipIds,proto3" json:"membership_ids,omitempty"`
+	// Set by GetGrant and ListGrants: those of actions that a delegation or an elevation no longer allows,
+	// because they were removed from an action set.
+	LostActions   []string `protobuf:"bytes,19,rep,name=lost_actions,json=lostActions,proto3" json:"lost_actions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -211,6 +214,13 @@ func (x *Grant) GetHasWildcards() bool {
 func (x *Grant) GetMembershipIds() []string {
 	if x != nil {
 		return x.MembershipIds
+	}
+	return nil
+}
+
+func (x *Grant) GetLostActions() []string {
+	if x != nil {
+		return x.LostActions
 	}
 	return nil
 }
@@ -466,7 +476,7 @@ var File_grantd_v1_model_proto protoreflect.FileDescriptor
 
 const file_grantd_v1_model_proto_rawDesc = "" +
 	"\n" +
-	"\x15grantd/v1/model.proto\x12\tgrantd.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xfe\x04\n" +
+	"\x15grantd/v1/model.proto\x12\tgrantd.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xa1\x05\n" +
 	"\x05Grant\x12\x19\n" +
 	"\bgrant_id\x18\x01 \x01(\tR\agrantId\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x1a\n" +
@@ -490,7 +500,8 @@ const file_grantd_v1_model_proto_rawDesc = "" +
 	"\vaction_sets\x18\x10 \x03(\tR\n" +
 	"actionSets\x12#\n" +
 	"\rhas_wildcards\x18\x11 \x01(\bR\fhasWildcards\x12%\n" +
-	"\x0emembership_ids\x18\x12 \x03(\tR\rmembershipIds\"\x8d\x01\n" +
+	"\x0emembership_ids\x18\x12 \x03(\tR\rmembershipIds\x12!\n" +
+	"\flost_actions\x18\x13 \x03(\tR\vlostActions\"\x8d\x01\n" +
 	"\rImportOptions\x12B\n" +
 	"\x0flast_expires_at\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\rlastExpiresAt\x128\n" +
 	"\x18include_revoked_subjects\x18\x02 \x01(\bR\x16includeRevokedSubjects\"[\n" +

@@ -52,6 +52,17 @@ func (m *Grant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.LostActions) > 0 {
+		for iNdEx := len(m.LostActions) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.LostActions[iNdEx])
+			copy(dAtA[i:], m.LostActions[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LostActions[iNdEx])))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0x9a
+		}
+	}
 	if len(m.MembershipIds) > 0 {
 		for iNdEx := len(m.MembershipIds) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.MembershipIds[iNdEx])
@@ -511,6 +522,12 @@ func (m *Grant) SizeVT() (n int) {
 	}
 	if len(m.MembershipIds) > 0 {
 		for _, s := range m.MembershipIds {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.LostActions) > 0 {
+		for _, s := range m.LostActions {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -1166,6 +1183,38 @@ func (m *Grant) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.MembershipIds = append(m.MembershipIds, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 19:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostActions", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LostActions = append(m.LostActions, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -141,8 +141,10 @@ type ListGrantsRequest struct {
 	Issuer string `protobuf:"bytes,11,opt,name=issuer,proto3" json:"issuer,omitempty"`
 	// Also selects the grants of the groups that subject or group is in now, directly or not.
 	IncludeInherited bool `protobuf:"varint,12,opt,name=include_inherited,json=includeInherited,proto3" json:"include_inherited,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// With action_set, also selects the delegations and elevations that have an action through that set.
+	IncludeDerived bool `protobuf:"varint,13,opt,name=include_derived,json=includeDerived,proto3" json:"include_derived,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ListGrantsRequest) Reset() {
@@ -259,6 +261,13 @@ func (x *ListGrantsRequest) GetIncludeInherited() bool {
 	return false
 }
 
+func (x *ListGrantsRequest) GetIncludeDerived() bool {
+	if x != nil {
+		return x.IncludeDerived
+	}
+	return false
+}
+
 type ListGrantsResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Grants []*Grant               `protobuf:"bytes,1,rep,name=grants,proto3" json:"grants,omitempty"`
@@ -323,7 +332,11 @@ func (x *ListGrantsResponse) GetIndex() uint64 {
 type ListRolesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Optional filter.
-	Subject       string `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`
+	Subject string `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`
+	// A page ends at this many items, or at 3 MiB.
+	// Without page_size and page_token the response is the whole list, or LIMIT_EXCEEDED if that exceeds 3 MiB.
+	PageSize      uint32 `protobuf:"varint,2,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	PageToken     string `protobuf:"bytes,3,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -361,6 +374,20 @@ func (*ListRolesRequest) Descriptor() ([]byte, []int) {
 func (x *ListRolesRequest) GetSubject() string {
 	if x != nil {
 		return x.Subject
+	}
+	return ""
+}
+
+func (x *ListRolesRequest) GetPageSize() uint32 {
+	if x != nil {
+		return x.PageSize
+	}
+	return 0
+}
+
+func (x *ListRolesRequest) GetPageToken() string {
+	if x != nil {
+		return x.PageToken
 	}
 	return ""
 }
@@ -440,8 +467,10 @@ type ListRolesResponse struct {
 	Bindings []*RoleBinding         `protobuf:"bytes,1,rep,name=bindings,proto3" json:"bindings,omitempty"`
 	// The bindings that do not apply until ConfirmPerson.
 	DormantBindings []*RoleBinding `protobuf:"bytes,2,rep,name=dormant_bindings,json=dormantBindings,proto3" json:"dormant_bindings,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Empty on the last page.
+	NextPageToken string `protobuf:"bytes,3,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListRolesResponse) Reset() {
@@ -488,8 +517,19 @@ func (x *ListRolesResponse) GetDormantBindings() []*RoleBinding {
 	return nil
 }
 
+func (x *ListRolesResponse) GetNextPageToken() string {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return ""
+}
+
 type ListRevokedCertificatesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A page ends at this many items, or at 3 MiB.
+	// Without page_size and page_token the response is the whole list, or LIMIT_EXCEEDED if that exceeds 3 MiB.
+	PageSize      uint32 `protobuf:"varint,2,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	PageToken     string `protobuf:"bytes,3,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -524,9 +564,25 @@ func (*ListRevokedCertificatesRequest) Descriptor() ([]byte, []int) {
 	return file_grantd_v1_query_proto_rawDescGZIP(), []int{7}
 }
 
+func (x *ListRevokedCertificatesRequest) GetPageSize() uint32 {
+	if x != nil {
+		return x.PageSize
+	}
+	return 0
+}
+
+func (x *ListRevokedCertificatesRequest) GetPageToken() string {
+	if x != nil {
+		return x.PageToken
+	}
+	return ""
+}
+
 type ListRevokedCertificatesResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	SerialNumbers []string               `protobuf:"bytes,1,rep,name=serial_numbers,json=serialNumbers,proto3" json:"serial_numbers,omitempty"`
+	// Empty on the last page.
+	NextPageToken string `protobuf:"bytes,3,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -568,8 +624,19 @@ func (x *ListRevokedCertificatesResponse) GetSerialNumbers() []string {
 	return nil
 }
 
+func (x *ListRevokedCertificatesResponse) GetNextPageToken() string {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return ""
+}
+
 type ListSuspendedSubjectsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A page ends at this many items, or at 3 MiB.
+	// Without page_size and page_token the response is the whole list, or LIMIT_EXCEEDED if that exceeds 3 MiB.
+	PageSize      uint32 `protobuf:"varint,2,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	PageToken     string `protobuf:"bytes,3,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -604,9 +671,25 @@ func (*ListSuspendedSubjectsRequest) Descriptor() ([]byte, []int) {
 	return file_grantd_v1_query_proto_rawDescGZIP(), []int{9}
 }
 
+func (x *ListSuspendedSubjectsRequest) GetPageSize() uint32 {
+	if x != nil {
+		return x.PageSize
+	}
+	return 0
+}
+
+func (x *ListSuspendedSubjectsRequest) GetPageToken() string {
+	if x != nil {
+		return x.PageToken
+	}
+	return ""
+}
+
 type ListSuspendedSubjectsResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Subjects      []string               `protobuf:"bytes,1,rep,name=subjects,proto3" json:"subjects,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Subjects []string               `protobuf:"bytes,1,rep,name=subjects,proto3" json:"subjects,omitempty"`
+	// Empty on the last page.
+	NextPageToken string `protobuf:"bytes,3,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -648,6 +731,13 @@ func (x *ListSuspendedSubjectsResponse) GetSubjects() []string {
 	return nil
 }
 
+func (x *ListSuspendedSubjectsResponse) GetNextPageToken() string {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return ""
+}
+
 var File_grantd_v1_query_proto protoreflect.FileDescriptor
 
 const file_grantd_v1_query_proto_rawDesc = "" +
@@ -657,7 +747,7 @@ const file_grantd_v1_query_proto_rawDesc = "" +
 	"\bgrant_id\x18\x01 \x01(\tR\agrantId\"P\n" +
 	"\x10GetGrantResponse\x12&\n" +
 	"\x05grant\x18\x01 \x01(\v2\x10.grantd.v1.GrantR\x05grant\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\x8d\x03\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xb6\x03\n" +
 	"\x11ListGrantsRequest\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x1a\n" +
 	"\bresource\x18\x02 \x01(\tR\bresource\x12&\n" +
@@ -673,27 +763,40 @@ const file_grantd_v1_query_proto_rawDesc = "" +
 	"action_set\x18\n" +
 	" \x01(\tR\tactionSet\x12\x16\n" +
 	"\x06issuer\x18\v \x01(\tR\x06issuer\x12+\n" +
-	"\x11include_inherited\x18\f \x01(\bR\x10includeInherited\"|\n" +
+	"\x11include_inherited\x18\f \x01(\bR\x10includeInherited\x12'\n" +
+	"\x0finclude_derived\x18\r \x01(\bR\x0eincludeDerived\"|\n" +
 	"\x12ListGrantsResponse\x12(\n" +
 	"\x06grants\x18\x01 \x03(\v2\x10.grantd.v1.GrantR\x06grants\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05index\",\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\"h\n" +
 	"\x10ListRolesRequest\x12\x18\n" +
-	"\asubject\x18\x01 \x01(\tR\asubject\"\x7f\n" +
+	"\asubject\x18\x01 \x01(\tR\asubject\x12\x1b\n" +
+	"\tpage_size\x18\x02 \x01(\rR\bpageSize\x12\x1d\n" +
+	"\n" +
+	"page_token\x18\x03 \x01(\tR\tpageToken\"\x7f\n" +
 	"\vRoleBinding\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x14\n" +
 	"\x05group\x18\x03 \x01(\tR\x05group\x12,\n" +
-	"\x06scopes\x18\x04 \x03(\v2\x14.grantd.v1.RoleScopeR\x06scopes\"\x8a\x01\n" +
+	"\x06scopes\x18\x04 \x03(\v2\x14.grantd.v1.RoleScopeR\x06scopes\"\xb2\x01\n" +
 	"\x11ListRolesResponse\x122\n" +
 	"\bbindings\x18\x01 \x03(\v2\x16.grantd.v1.RoleBindingR\bbindings\x12A\n" +
-	"\x10dormant_bindings\x18\x02 \x03(\v2\x16.grantd.v1.RoleBindingR\x0fdormantBindings\" \n" +
-	"\x1eListRevokedCertificatesRequest\"H\n" +
+	"\x10dormant_bindings\x18\x02 \x03(\v2\x16.grantd.v1.RoleBindingR\x0fdormantBindings\x12&\n" +
+	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"\\\n" +
+	"\x1eListRevokedCertificatesRequest\x12\x1b\n" +
+	"\tpage_size\x18\x02 \x01(\rR\bpageSize\x12\x1d\n" +
+	"\n" +
+	"page_token\x18\x03 \x01(\tR\tpageToken\"p\n" +
 	"\x1fListRevokedCertificatesResponse\x12%\n" +
-	"\x0eserial_numbers\x18\x01 \x03(\tR\rserialNumbers\"\x1e\n" +
-	"\x1cListSuspendedSubjectsRequest\";\n" +
+	"\x0eserial_numbers\x18\x01 \x03(\tR\rserialNumbers\x12&\n" +
+	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"Z\n" +
+	"\x1cListSuspendedSubjectsRequest\x12\x1b\n" +
+	"\tpage_size\x18\x02 \x01(\rR\bpageSize\x12\x1d\n" +
+	"\n" +
+	"page_token\x18\x03 \x01(\tR\tpageToken\"c\n" +
 	"\x1dListSuspendedSubjectsResponse\x12\x1a\n" +
-	"\bsubjects\x18\x01 \x03(\tR\bsubjectsB%Z#polaris.example/grantd/api/grantdv1b\x06proto3"
+	"\bsubjects\x18\x01 \x03(\tR\bsubjects\x12&\n" +
+	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageTokenB%Z#polaris.example/grantd/api/grantdv1b\x06proto3"
 
 var (
 	file_grantd_v1_query_proto_rawDescOnce sync.Once

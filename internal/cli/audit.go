@@ -26,7 +26,8 @@ func newAuditListCommand() *cobra.Command {
 	flags.StringVar(&request.Subject, "subject", "", "only events by or about this `subject`")
 	flags.StringVar(&request.Resource, "resource", "", "only events whose resource has a path in common with this `pattern`")
 	flags.StringVar(&request.Group, "group", "", "only events about the group with this `name`: its members, administrators and grants")
-	flags.BoolVar(&request.IncludeInherited, "include-inherited", false, "also the changes to the grants and nesting of the subject's groups")
+	flags.BoolVar(&request.IncludeInherited, "include-inherited", false,
+		"also the changes that reached --subject or --group through the groups and action sets that it had at the time")
 	flags.Var(&start, "start", "only events at or after this RFC 3339 time")
 	flags.Var(&end, "end", "only events before this RFC 3339 time")
 	flags.BoolVar(&request.BreakGlassOnly, "break-glass", false, "only break-glass events")

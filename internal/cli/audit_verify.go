@@ -3,6 +3,7 @@ package cli
 import (
 	"bytes"
 	"crypto/ed25519"
+	"crypto/sha256"
 	"encoding/base64"
 	"encoding/hex"
 	"errors"
@@ -24,6 +25,24 @@ type auditVerifyFlags struct {
 	allowsAnyEnd                  bool
 }
 
+// hashValue is a SHA-256 hash. Tables print it in hexadecimal, and JSON in base64.
+type hashValue []byte
+
+func (v *hashValue) String() string { return hex.EncodeToString(*v) }
+
+func (*hashValue) Type() string { return "hash" }
+
+func (v *hashValue) Set(text string) (err error) {
+	decodeText := hex.DecodeString
+	if text = strings.TrimSpace(text); len(text) == base64.StdEncoding.EncodedLen(sha256.Size) {
+		decodeText = base64.StdEncoding.DecodeString
+	}
+	if *v, err = decodeText(text); err != nil {
+		return errors.New("expected a SHA-256 hash in hexadecimal or base64")
+	}
+	return nil
+}
+
 func newAuditVerifyCommand() *cobra.Command {
 	var f auditVerifyFlags
 	command := &cobra.Command{
@@ -38,11 +57,11 @@ func newAuditVerifyCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringArrayVar(&f.configFiles, "config", nil, "a node's configuration `file`, for the witness keys in it; repeatable")
 	flags.StringArrayVar(&f.witnessKeys, "witness-key", nil, "a witness's public key as `NODE=BASE64`; repeatable")
-	flags.BytesHexVar(&f.lastHash, "last-hash", nil, "the `hash` that the last record must have")
+	flags.Var((*hashValue)(&f.lastHash), "last-hash", "the `hash` that the last record must have")
 	flags.BoolVar(&f.allowsAnyEnd, "any-end", false, "succeed without --last-hash, although the export may be cut off or recomputed")
 	flags.BoolVar(&f.isChainOnly, "chain-only", false, "do not verify signatures")
 	flags.BoolVar(&f.requiresComplete, "complete", false, "require every record from the first, or from the one after --previous-hash")
-	flags.BytesHexVar(&f.previousHash, "previous-hash", nil, "the `hash` of the record before the export's first")
+	flags.Var((*hashValue)(&f.previousHash), "previous-hash", "the `hash` of the record before the export's first")
 	command.MarkFlagsOneRequired("config", "witness-key", "chain-only")
 	command.MarkFlagsMutuallyExclusive("config", "chain-only")
 	command.MarkFlagsMutuallyExclusive("witness-key", "chain-only")

@@ -1,8 +1,6 @@
 package cli
 
 import (
-	"bufio"
-	"bytes"
 	"context"
 	"fmt"
 	"io"
@@ -11,22 +9,15 @@ import (
 	"strconv"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/client"
 	"polaris.example/grantd/internal/model/writekind"
-	"polaris.example/grantd/internal/server/codec"
+	"polaris.example/grantd/internal/ops/importer"
 )
 
-const (
-	// batchCallWriteCount writes of the largest valid size fit in one request.
-	batchCallWriteCount = 2000
-	maxBatchLineSize    = 1 << 20
-	maxBatchWriteCount  = 1_000_000
-	byteOrderMark       = "\ufeff"
-)
+// batchCallWriteCount writes of the largest valid size fit in one request.
+const batchCallWriteCount = 2000
 
 func newBatchCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -35,13 +26,19 @@ func newBatchCommand() *cobra.Command {
 		Long: `Run the writes in a JSON Lines file or on standard input.
 
 Each line is one element of "writes" in /v1/batch-write; operation_id is optional.
+Times may be spelled as for "grantd import".
 Nothing is sent unless every line parses. Each write succeeds or fails by itself.
 The exit code is 0 if all succeed, 1 if any fails or removes an unknown subject, and 2 for any other error.`,
 		Example: `  echo '{"grant": {"subject": "user:alice", "actions": ["read"], "resource": "a/b", "ttl": "900s"}}' | grantd batch`,
 		Args:    cobra.MaximumNArgs(1),
 	}
 	addUnknownSubjectFlag(command)
+	timeFormat := addTimeFormatFlags(command.Flags())
 	return newClientCommand(command, func(ctx context.Context, s *session) error {
+		format := &importer.Format{}
+		if err := timeFormat.configureFormat(format); err != nil {
+			return err
+		}
 		input := command.InOrStdin()
 		if path := command.Flags().Arg(0); path != "" && path != "-" {
 			file, err := os.Open(path)
@@ -51,7 +48,7 @@ The exit code is 0 if all succeed, 1 if any fails or removes an unknown subject,
 			defer file.Close()
 			input = file
 		}
-		writes, lineNumbers, err := readWritesUntilCanceled(ctx, input)
+		writes, lineNumbers, err := readWritesUntilCanceled(ctx, format, input)
 		if err != nil {
 			return err
 		}
@@ -71,36 +68,6 @@ The exit code is 0 if all succeed, 1 if any fails or removes an unknown subject,
 		}
 		return err
 	})
-}
-
-func readWrites(input io.Reader) (writes []*pb.Write, lineNumbers []int, err error) {
-	scanner := bufio.NewScanner(transform.NewReader(input, unicode.BOMOverride(transform.Nop)))
-	scanner.Buffer(nil, maxBatchLineSize)
-	lineNumber := 1
-	for ; scanner.Scan(); lineNumber++ {
-		line := bytes.TrimSpace(bytes.TrimPrefix(scanner.Bytes(), []byte(byteOrderMark)))
-		if len(line) == 0 {
-			continue
-		}
-		if line[0] == '[' {
-			return nil, nil, fmt.Errorf("line %d starts a JSON array, expected JSON Lines with one write on each line", lineNumber)
-		}
-		if len(writes) == maxBatchWriteCount {
-			return nil, nil, fmt.Errorf("line %d: the input has more than %d writes; split it", lineNumber, maxBatchWriteCount)
-		}
-		write := &pb.Write{}
-		if err := (codec.JSON{}).Decode(line, write); err != nil {
-			return nil, nil, fmt.Errorf("line %d: %w", lineNumber, err)
-		}
-		if write.GetOperation() == nil {
-			return nil, nil, fmt.Errorf(`line %d: expected an operation such as "grant", "delegate" or "revoke"`, lineNumber)
-		}
-		writes, lineNumbers = append(writes, write), append(lineNumbers, lineNumber)
-	}
-	if err := scanner.Err(); err != nil {
-		return nil, nil, fmt.Errorf("line %d (a line has at most %d bytes): %w", lineNumber, maxBatchLineSize, err)
-	}
-	return writes, lineNumbers, nil
 }
 
 // runWrites returns one result per write. After a call fails as a whole, the
@@ -130,13 +97,13 @@ func formatError(err *pb.Error) string {
 }
 
 // readWritesUntilCanceled abandons a blocked read when ctx ends, because the command catches the signals that would end it.
-func readWritesUntilCanceled(ctx context.Context, input io.Reader) ([]*pb.Write, []int, error) {
+func readWritesUntilCanceled(ctx context.Context, format *importer.Format, input io.Reader) ([]*pb.Write, []int, error) {
 	var writes []*pb.Write
 	var lineNumbers []int
 	result := make(chan error, 1)
 	go func() {
 		var err error
-		writes, lineNumbers, err = readWrites(input)
+		writes, lineNumbers, err = format.ReadWrites(input)
 		result <- err
 	}()
 	select {

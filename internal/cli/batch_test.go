@@ -3,9 +3,13 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
+	"strings"
 	"testing"
 	"time"
+
+	pb "polaris.example/grantd/api/grantdv1"
 )
 
 func TestFailedBatchNamesItsOperationIDsInJSON(t *testing.T) {
@@ -30,4 +34,17 @@ func TestSignalEndsABatchThatWaitsForInput(t *testing.T) {
 	if err := root.ExecuteContext(ctx); !errors.Is(err, context.Canceled) {
 		t.Errorf("the error is %v, expected the cancellation", err)
 	}
+}
+
+func TestBatchAcceptsTheTimesAndLineEndsOfAnImport(t *testing.T) {
+	api := startFakeAPI(t)
+	const format = `{"grant": {"subject": "a", "actions": ["read"], "resource": "b", "expires_at": %q, "reason": "\"expires_at\": 1"}}`
+	for _, spelling := range []string{"2030-01-31 15:04:05Z", "2030-01-31T15:04:05+0000", "31 Jan 2030 16:04:05"} {
+		requireCommand(t, strings.Repeat(fmt.Sprintf(format, spelling)+"\r", 2), []string{"batch", "--time-zone", "Europe/Berlin"}, 0)
+		sent := api.swapLastWrite(nil).(*pb.BatchWriteRequest).Writes[1].GetGrant()
+		if sent.ExpiresAt.AsTime().Format(time.RFC3339) != "2030-01-31T15:04:05Z" || sent.Reason != `"expires_at": 1` {
+			t.Errorf("%q was sent as %v", spelling, sent)
+		}
+	}
+	requireCommand(t, fmt.Sprintf(format, "2030-01-31 15:04"), []string{"batch"}, 2, "--time-zone")
 }

@@ -279,7 +279,7 @@ func TestBatchCommand(t *testing.T) {
 	if request := api.swapLastWrite(nil); request != nil {
 		t.Errorf("input with a syntax error sent %v", request)
 	}
-	requireCommand(t, byteOrderMark+grantLine+"\r\n"+`{"revoke": {"grant_id": "g_9"}}`, []string{"batch", "-"}, 1, "\n3 ", "GRANT_NOT_FOUND")
+	requireCommand(t, "\ufeff"+grantLine+"\r\n"+`{"revoke": {"grant_id": "g_9"}}`, []string{"batch", "-"}, 1, "\n3 ", "GRANT_NOT_FOUND")
 
 	path := filepath.Join(api.directory, "writes.jsonl")
 	if err := os.WriteFile(path, []byte(strings.Repeat(grantLine, batchCallWriteCount+1)), 0o600); err != nil {

@@ -92,6 +92,9 @@ func (t *table) addDiagnosis(diagnosis doctor.Diagnosis) {
 		summary += " No problem found."
 	}
 	t.addRow(summary)
+	if diagnosis.ToleratedFailureCount != nil {
+		t.addRow(diagnosis.DescribeTolerance())
+	}
 	if diagnosis.ClusterFormat != 0 {
 		t.addRow(fmt.Sprintf("The cluster format is %d.", diagnosis.ClusterFormat))
 	}

@@ -4,13 +4,15 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"polaris.example/grantd/internal/ops/importer"
 )
 
 func FuzzReadWrites(f *testing.F) {
-	f.Add(byteOrderMark + `{"revoke": {"grant_id": "x"}}` + "\r\n\n" + `{"grant": {"subject": "user:a", "ttl": "60s"}}`)
+	f.Add("\ufeff" + `{"revoke": {"grant_id": "x"}}` + "\r\n\n" + `{"grant": {"subject": "user:a", "ttl": "60s"}}`)
 	f.Add("{}\n")
 	f.Fuzz(func(t *testing.T, text string) {
-		writes, lineNumbers, err := readWrites(strings.NewReader(text))
+		writes, lineNumbers, err := (&importer.Format{}).ReadWrites(strings.NewReader(text))
 		if err != nil && !strings.HasPrefix(err.Error(), "line ") {
 			t.Fatalf("the error %q names no line", err)
 		}

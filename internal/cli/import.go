@@ -30,7 +30,8 @@ type importRun struct {
 	command                                *cobra.Command
 	connection                             *connectionFlags
 	isDryRun, skipsInvalid, prints, isJSON bool
-	timeZone, dateOrder, commentRows       string
+	timeFormat                             *timeFormatFlags
+	commentRows                            string
 	maxErrorCount                          int
 
 	importer   importer.Importer
@@ -62,10 +63,7 @@ The exit code is 0 on success, 1 if any row is invalid or refused, and 2 for any
 	flags.BoolVar(&run.isDryRun, "dry-run", false, "validate the rows without contacting a cluster")
 	flags.BoolVar(&run.prints, "print", false, "with --dry-run, print each grant as it is understood, as JSON Lines")
 	flags.BoolVar(&run.skipsInvalid, "skip-invalid", false, "import the valid rows even if others are invalid")
-	flags.StringVar(&run.timeZone, "time-zone", "", "the `zone` of times that name none, such as UTC or Europe/Berlin")
-	flags.StringVar(&run.dateOrder, "date-order", "", "the `order` of a date such as 01/02/2030: dmy or mdy")
-	flags.BoolVar(&run.importer.Format.HasUnixTimes, "unix-times", false,
-		"read ten digits as Unix seconds even if they spell a date, as 2028020115 does")
+	run.timeFormat = addTimeFormatFlags(flags)
 	flags.StringVar(&run.commentRows, "comment-rows", "", "the `action` for a CSV row that starts with #, //, -- or ;: skip or import")
 	flags.StringArrayVar(&run.importer.Format.AllowedNames, "allow-name", nil,
 		"accept a `name` that looks like a missing value, such as NULL; repeatable")
@@ -98,23 +96,14 @@ The exit code is 0 on success, 1 if any row is invalid or refused, and 2 for any
 	return run.command
 }
 
-func (r *importRun) applyFlags() (err error) {
+func (r *importRun) applyFlags() error {
 	format := &r.importer.Format
-	if format.DateOrder = importer.DateOrder(
-		r.dateOrder,
-	); r.dateOrder != "" && format.DateOrder != importer.DayFirst &&
-		format.DateOrder != importer.MonthFirst {
-		return fmt.Errorf("--date-order is %q, expected %q or %q", r.dateOrder, importer.DayFirst, importer.MonthFirst)
+	if err := r.timeFormat.configureFormat(format); err != nil {
+		return err
 	}
 	format.CommentRows = importer.CommentRows(r.commentRows)
 	if r.commentRows != "" && format.CommentRows != importer.SkipCommentRows && format.CommentRows != importer.ImportCommentRows {
 		return fmt.Errorf("--comment-rows is %q, expected %q or %q", r.commentRows, importer.SkipCommentRows, importer.ImportCommentRows)
-	}
-	if r.timeZone != "" {
-		// "Local" would give a row another meaning on another machine.
-		if format.Location, err = time.LoadLocation(r.timeZone); err != nil || format.Location == time.Local {
-			return fmt.Errorf("--time-zone is %q, expected a name such as UTC or Europe/Berlin", r.timeZone)
-		}
 	}
 	if r.prints && !r.isDryRun {
 		return errors.New("--print requires --dry-run")

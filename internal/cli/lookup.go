@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"iter"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -21,7 +22,7 @@ func newListSubjectsCommand() *cobra.Command {
 	flags.StringVar(&request.Resource, "resource", "", "one exact `path`")
 	flags.StringVar(&request.SubjectPrefix, "subject-prefix", "", "only subjects that start with this `text`")
 	addAllGrantsFlag(command, &request.AllGrants)
-	bindOperands(command, "action|all-grants", "resource")
+	bindLookupOperands(command, "action", "resource")
 	return newClientCommand(command, func(ctx context.Context, s *session) error {
 		return printAccesses(s.printer, "subjects", s.client.ListAllSubjects(ctx, request), request.AllGrants)
 	})
@@ -38,7 +39,7 @@ func newListResourcesCommand() *cobra.Command {
 	addSingleActionFlag(command, &request.Action)
 	flags.StringVar(&request.Within, "within", "", "only patterns that have a path in common with this `pattern`")
 	addAllGrantsFlag(command, &request.AllGrants)
-	bindOperands(command, "subject", "action|all-grants")
+	bindLookupOperands(command, "subject", "action")
 	return newClientCommand(command, func(ctx context.Context, s *session) error {
 		return printAccesses(s.printer, "resources", s.client.ListAllResources(ctx, request), request.AllGrants)
 	})
@@ -67,8 +68,24 @@ func newListActionsCommand() *cobra.Command {
 	})
 }
 
+// bindLookupOperands is bindOperands, except that --all-grants makes the operand "action" optional.
+func bindLookupOperands(command *cobra.Command, names ...string) {
+	otherNames := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return name == "action" })
+	bindOperands(command, otherNames...)
+	bindWithoutAction := command.Args
+	bindOperands(command, names...)
+	bindWithAction := command.Args
+	command.Args = func(command *cobra.Command, arguments []string) error {
+		unsetCount := len(slices.DeleteFunc(slices.Clone(otherNames), command.Flags().Changed))
+		if command.Flags().Changed("all-grants") && len(arguments) <= unsetCount {
+			return bindWithoutAction(command, arguments)
+		}
+		return bindWithAction(command, arguments)
+	}
+}
+
 func addAllGrantsFlag(command *cobra.Command, listsAllGrants *bool) {
-	command.Flags().BoolVar(listsAllGrants, "all-grants", false, "list every grant that allows any action, or the one of --action")
+	command.Flags().BoolVar(listsAllGrants, "all-grants", false, "list every grant that allows ACTION, or without one any action")
 }
 
 func printAccesses(p printer, field string, accesses iter.Seq2[*pb.Access, error], listsAllGrants bool) error {

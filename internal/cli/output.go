@@ -128,11 +128,21 @@ func formatActions(actions, actionSets []string) string {
 	return strings.Join(actions, ",")
 }
 
+func formatGrantActions(grant *pb.Grant) string {
+	actions := slices.Clone(grant.GetActions())
+	for index, action := range actions {
+		if slices.Contains(grant.GetLostActions(), action) {
+			actions[index] += " (lost)"
+		}
+	}
+	return formatActions(actions, grant.GetActionSets())
+}
+
 func (t *table) addGrantFields(grant *pb.Grant) {
 	t.addField("Grant ID", grant.GetGrantId())
 	t.addField("Subject", grant.GetSubject())
 	t.addField("Group", grant.GetGroup())
-	t.addField("Actions", formatActions(grant.GetActions(), grant.GetActionSets()))
+	t.addField("Actions", formatGrantActions(grant))
 	t.addField("Resource", grant.GetResource())
 	t.addField("Not before", formatTimestamp(grant.GetNotBefore()))
 	t.addField("Expires at", formatTimestamp(grant.GetExpiresAt()))
@@ -153,7 +163,7 @@ func (t *table) addGrantHeader() {
 
 func (t *table) addGrantRow(grant *pb.Grant) {
 	t.addRow(grant.GetGrantId(), formatGrantee(grant.GetSubject(), grant.GetGroup()),
-		formatActions(grant.GetActions(), grant.GetActionSets()), grant.GetResource(),
+		formatGrantActions(grant), grant.GetResource(),
 		formatTimestamp(grant.GetExpiresAt()), formatBool(grant.GetRevokedIndex() != 0), grant.GetParentGrantId())
 }
 

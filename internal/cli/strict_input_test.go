@@ -1,6 +1,9 @@
 package cli
 
 import (
+	"crypto/sha256"
+	"encoding/base64"
+	"encoding/hex"
 	"strings"
 	"testing"
 
@@ -38,6 +41,18 @@ func TestUnambiguousInputIsAccepted(t *testing.T) {
 		}
 		if request := api.swapLastWrite(nil); !proto.Equal(request, expected) {
 			t.Errorf("sent %v, expected %v", request, expected)
+		}
+	}
+}
+
+func TestHashIsAcceptedAsTablesAndJSONPrintIt(t *testing.T) {
+	hash := sha256.Sum256(nil)
+	for _, text := range []string{hex.EncodeToString(hash[:]), base64.StdEncoding.EncodeToString(hash[:])} {
+		for _, name := range []string{"last-hash", "previous-hash"} {
+			flag := newAuditVerifyCommand().Flag(name)
+			if err := flag.Value.Set(text); err != nil || flag.Value.String() != hex.EncodeToString(hash[:]) {
+				t.Errorf("--%s %s is read as %s, with the error %v", name, text, flag.Value, err)
+			}
 		}
 	}
 }

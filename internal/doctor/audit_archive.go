@@ -8,7 +8,7 @@ import (
 
 // IsArchiveLoading reports whether status is that of a voter that serves, but does not know yet which audit records it lacks.
 func IsArchiveLoading(status *pb.GetStatusResponse) bool {
-	return status.GetReady() && status.GetAuditArchive() == nil &&
+	return status.GetReady() && status.GetAuditArchive() == nil && !status.GetDetailsWithheld() &&
 		findPeer(status, status.GetNode()).GetNode().GetVoter()
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/model/evidence"
 )
@@ -15,7 +16,7 @@ const (
 	// maxClockDifference is how far the cluster's time may be from Input.Now. It includes the time to collect the statuses.
 	maxClockDifference = 10 * time.Second
 	// stepQuorum witnesses that step together leave no quorum to confirm either time.
-	stepQuorum = 3
+	stepQuorum = model.MinAgreeingVoterCount
 	// minReportedStep exceeds the difference between the intervals of a status and those of its decision.
 	minReportedStep = 500 * time.Millisecond
 )
@@ -26,7 +27,7 @@ const nextStepForTimeSource = "Run `chronyc tracking` on the node, and correct i
 func (s *diagnosisState) examineWitnesses() {
 	stepCount := 0
 	for _, status := range s.statuses {
-		if evidence.GetCause(status.GetError().GetMetadata()) == evidence.CauseStep {
+		if evidence.GetCause(status.GetError().GetMetadata()) == evidence.CauseStep || coversEarlierTime(status) {
 			stepCount++
 		}
 	}
@@ -57,7 +58,7 @@ func (s *diagnosisState) explainClockFailure(status *pb.GetStatusResponse, hasQu
 			),
 			"Wait until then and run `grantd recover accept-time`, or lower the floor with a restore." +
 				formatRunbookReference("Floor in the future")
-	case clockCause == evidence.CauseStep && hasQuorumStepped:
+	case hasQuorumStepped && (clockCause == evidence.CauseStep || coversEarlierTime(status)):
 		commands := "`grantd recover accept-time`."
 		if status.GetStepRecoverySubject() != "" {
 			commands = "`grantd recover confirm-disks`, and then " + commands
@@ -66,7 +67,7 @@ func (s *diagnosisState) explainClockFailure(status *pb.GetStatusResponse, hasQu
 			"These witnesses stepped together, so the cluster refuses until they step back or an admin accepts their time.",
 			"Compare their time with an independent source. If it is wrong, correct it, and the cluster resumes by itself. " +
 				"If it is right, and no machine was resumed from a snapshot, run " + commands + runbook
-	case reason == apierror.ClockDisagreement && clockCause != evidence.CauseStep && hasMajorityEvidence(status):
+	case reason == apierror.ClockDisagreement && clockCause != evidence.CauseStep && (hasQuorumStepped || hasMajorityEvidence(status)):
 		return "", "", ""
 	case reason == apierror.ClockRolledBack, reason == apierror.ClockDisagreement:
 		return "clock_wrong", "The witness's time contradicts the cluster's" + detail, nextStepForTimeSource + runbook
@@ -85,6 +86,13 @@ func (s *diagnosisState) explainClockFailure(status *pb.GetStatusResponse, hasQu
 	}
 }
 
+// coversEarlierTime reports whether a node's decision interval is too wide although its witness is precise and agrees with most,
+// but not all, others. Those witnesses have stepped, and the interval covers their earlier time too.
+func coversEarlierTime(status *pb.GetStatusResponse) bool {
+	return status.GetError().GetReason() == apierror.ClockUncertain &&
+		!isTooUncertain(status, findPeer(status, status.GetNode())) && hasMajorityEvidence(status)
+}
+
 // hasMajorityEvidence reports whether the clock evidence that a node has is divided, and most of it overlaps its own.
 // While voters are missing, one wrong witness leaves no quorum interval, and so makes every node report a disagreement.
 func hasMajorityEvidence(status *pb.GetStatusResponse) bool {
@@ -100,14 +108,6 @@ func hasMajorityEvidence(status *pb.GetStatusResponse) bool {
 		}
 	}
 	return disjointCount > 0 && overlappingCount > disjointCount
-}
-
-// getReferenceInterval returns the time with which a node's view of the other witnesses is compared, or nil.
-func getReferenceInterval(status *pb.GetStatusResponse) *pb.Interval {
-	if status.GetInterval() == nil && hasMajorityEvidence(status) {
-		return findPeer(status, status.GetNode()).GetInterval()
-	}
-	return status.GetInterval()
 }
 
 func (s *diagnosisState) getHighestFloor() (floor time.Time) {

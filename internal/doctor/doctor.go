@@ -57,6 +57,8 @@ type Diagnosis struct {
 	Findings   []Finding `json:"findings"`
 	// ClusterFormat is the newest that any node has applied; 0 if none answered.
 	ClusterFormat uint32 `json:"cluster_format"`
+	// ToleratedFailureCount is how many more voters, whichever they are, can fail while the cluster serves. It is nil if it does not serve.
+	ToleratedFailureCount *int `json:"tolerated_failure_count,omitempty"`
 }
 
 // diagnosisState is the state of one Diagnose.
@@ -71,6 +73,12 @@ type diagnosisState struct {
 
 // Diagnose returns the root causes that input shows.
 func Diagnose(input Input) Diagnosis {
+	s := newDiagnosisState(input)
+	s.examineFailedCalls()
+	return s.finishDiagnosis()
+}
+
+func newDiagnosisState(input Input) *diagnosisState {
 	s := &diagnosisState{
 		Input:         input,
 		Diagnosis:     Diagnosis{NodeCount: len(input.Observations), Findings: []Finding{}},
@@ -85,16 +93,15 @@ func Diagnose(input Input) Diagnosis {
 			s.ReadyCount, s.faultSeverity = s.ReadyCount+1, Warning
 		}
 	}
-	s.examineFailedCalls()
+	return s
+}
+
+// finishDiagnosis applies the rules for the nodes that gave their status.
+func (s *diagnosisState) finishDiagnosis() Diagnosis {
 	s.examineUnsupportedFormat()
 	s.examineLinks()
 	s.examineStagedNodes()
 	s.examineWitnesses()
-	return s.finishDiagnosis()
-}
-
-// finishDiagnosis applies the rules that follow those for links and witnesses.
-func (s *diagnosisState) finishDiagnosis() Diagnosis {
 	s.examineRecovery()
 	s.examineClusterTime()
 	s.examineStalls()
@@ -104,6 +111,7 @@ func (s *diagnosisState) finishDiagnosis() Diagnosis {
 	s.examineSettings()
 	s.examineServerKeys()
 	s.examineFormat()
+	s.countToleratedFailures()
 	slices.SortStableFunc(s.Findings, func(a, b Finding) int { return cmp.Compare(a.Severity, b.Severity) })
 	return s.Diagnosis
 }
@@ -122,6 +130,20 @@ func (d *Diagnosis) AddFinding(severity Severity, code, node, cause, nextStep st
 
 func (s *diagnosisState) hasFinding(node string) bool {
 	return slices.ContainsFunc(s.Findings, func(f Finding) bool { return slices.Contains(f.Nodes, node) })
+}
+
+func (s *diagnosisState) hasCode(node string, codes ...string) bool {
+	return slices.ContainsFunc(s.Findings, func(f Finding) bool { return slices.Contains(codes, f.Code) && slices.Contains(f.Nodes, node) })
+}
+
+// findStatus returns nil if node gave no status.
+func (s *diagnosisState) findStatus(node string) *pb.GetStatusResponse {
+	for _, status := range s.statuses {
+		if status.GetNode() == node {
+			return status
+		}
+	}
+	return nil
 }
 
 // findPeer returns what status says about node, or nil.

@@ -92,9 +92,11 @@ func TestOnlyTheWrongClockIsNamedWhileTwoVotersAreDown(t *testing.T) {
 		}
 	}
 	testutil.RequireEqual(t, "findings", formatFindings(Diagnose(input)), "quorum_lost[b2 c1] clock_wrong[b1]")
-	local := DiagnoseLocally(input.Observations[0].Status, input.Now)
+	own := input.Observations[0].Status
+	own.PeerStatuses = []*pb.GetStatusResponse{input.Observations[1].Status, input.Observations[2].Status}
+	local := DiagnoseFromNode(own, input.Now)
 	testutil.RequireEqual(t, "findings of a1", formatFindings(local.Diagnosis), "clock_wrong[b1] node_down[b2 c1]")
-	testutil.RequireEqual(t, "margin of a1", local.GetMargin(), -1)
+	testutil.RequireEqual(t, "tolerated failures", local.ToleratedFailureCount, nil)
 }
 
 func TestRecordsThatEveryVoterLacksAreNoFinding(t *testing.T) {

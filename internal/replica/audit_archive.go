@@ -18,8 +18,11 @@ func (e processEnvironment) NewReader() *queries.Reader {
 	return reader
 }
 
-// serveTransfer answers a peer's request for the state or for audit segments.
+// serveTransfer answers a peer's request for the state, for audit segments or for the status.
 func (r *Replica) serveTransfer(writer io.Writer, request *wire.TransferRequest) error {
+	if request.GetIsStatus() {
+		return r.writeStatus(writer)
+	}
 	if request.GetLastAuditSequence() != 0 {
 		return r.archive.WriteSegments(writer, request)
 	}

@@ -79,6 +79,7 @@ type Replica struct {
 	archive      *auditarchive.Archive
 	logArchiver  *logarchive.Archiver
 	checkProcess CheckProcess
+	peerStatuses peerStatusExchange
 	// resourceStatus is nil until the first measurement.
 	resourceStatus atomic.Pointer[pb.ResourceStatus]
 

@@ -77,3 +77,9 @@ func (NoopBackend) ConfirmDisks(*wire.Caller) error { return errNoState }
 
 // AcceptDataLoss refuses.
 func (NoopBackend) AcceptDataLoss(*wire.Caller) error { return errNoState }
+
+// ServeStatus does nothing, because there are no peers.
+func (NoopBackend) ServeStatus(func() *pb.GetStatusResponse) {}
+
+// CollectPeerStatuses returns none.
+func (NoopBackend) CollectPeerStatuses() []*pb.GetStatusResponse { return nil }

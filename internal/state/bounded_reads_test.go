@@ -62,7 +62,7 @@ var boundedReads = []boundedRead{
 // runRead returns the steps of the read, and its error.
 func (s *expensiveState) runRead(read boundedRead, yield func(isExpensive bool) error) (int, error) {
 	snapshot := s.OpenTables()
-	reader := queries.NewReader(snapshot, auditlog.NoArchive{})
+	reader := queries.NewReader(snapshot, auditlog.NoArchive{}, &auditlog.InheritanceCache{})
 	reader.SetYield(yield)
 	method := reflect.ValueOf(reader).MethodByName(read.method)
 	request := reflect.New(method.Type().In(1).Elem())

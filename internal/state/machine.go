@@ -39,6 +39,8 @@ type Machine struct {
 	options  Options
 	index    *index.Index
 	feedLog  *feed.Log
+	// auditHistories is not replicated, and changes no result.
+	auditHistories auditlog.InheritanceCache
 
 	// commitMutex makes a commit and the publication of its summary one step for NewReader.
 	commitMutex sync.Mutex
@@ -128,7 +130,7 @@ func (m *Machine) NewReader() (*queries.Reader, error) {
 	if err != nil {
 		return nil, err
 	}
-	return queries.NewReader(snapshot, m.options.AuditArchive), nil
+	return queries.NewReader(snapshot, m.options.AuditArchive, &m.auditHistories), nil
 }
 
 // GetClusterFormat returns the format of the last applied state.

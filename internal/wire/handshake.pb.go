@@ -34,6 +34,8 @@ const (
 	Hello_AUDIT Hello_Channel = 4
 	// Stays idle until the dialer's process has ended. Its witness then writes exit_token to the socket, outside TLS.
 	Hello_EXIT Hello_Channel = 5
+	// A transfer of the listener's status, which ends no other transfer.
+	Hello_STATUS Hello_Channel = 6
 )
 
 // Enum value maps for Hello_Channel.
@@ -45,6 +47,7 @@ var (
 		3: "TRANSFER",
 		4: "AUDIT",
 		5: "EXIT",
+		6: "STATUS",
 	}
 	Hello_Channel_value = map[string]int32{
 		"CHANNEL_UNSPECIFIED": 0,
@@ -53,6 +56,7 @@ var (
 		"TRANSFER":            3,
 		"AUDIT":               4,
 		"EXIT":                5,
+		"STATUS":              6,
 	}
 )
 
@@ -91,7 +95,7 @@ type Hello struct {
 	FromNode      string                 `protobuf:"bytes,3,opt,name=from_node,json=fromNode,proto3" json:"from_node,omitempty"`
 	ToNode        string                 `protobuf:"bytes,4,opt,name=to_node,json=toNode,proto3" json:"to_node,omitempty"`
 	Channel       Hello_Channel          `protobuf:"varint,5,opt,name=channel,proto3,enum=grantd.wire.v1.Hello_Channel" json:"channel,omitempty"`
-	// Set if channel is TRANSFER or AUDIT.
+	// Set if channel is TRANSFER, AUDIT or STATUS.
 	TransferRequest *TransferRequest `protobuf:"bytes,6,opt,name=transfer_request,json=transferRequest,proto3" json:"transfer_request,omitempty"`
 	// Set if channel is EXIT: the dialer's incarnation, and a random secret of this connection.
 	ExitIncarnation uint64 `protobuf:"fixed64,7,opt,name=exit_incarnation,json=exitIncarnation,proto3" json:"exit_incarnation,omitempty"`
@@ -236,7 +240,7 @@ var File_grantd_wire_v1_handshake_proto protoreflect.FileDescriptor
 
 const file_grantd_wire_v1_handshake_proto_rawDesc = "" +
 	"\n" +
-	"\x1egrantd/wire/v1/handshake.proto\x12\x0egrantd.wire.v1\x1a\x19grantd/wire/v1/peer.proto\"\xb7\x03\n" +
+	"\x1egrantd/wire/v1/handshake.proto\x12\x0egrantd.wire.v1\x1a\x19grantd/wire/v1/peer.proto\"\xc3\x03\n" +
 	"\x05Hello\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -247,14 +251,16 @@ const file_grantd_wire_v1_handshake_proto_rawDesc = "" +
 	"\x10transfer_request\x18\x06 \x01(\v2\x1f.grantd.wire.v1.TransferRequestR\x0ftransferRequest\x12)\n" +
 	"\x10exit_incarnation\x18\a \x01(\x06R\x0fexitIncarnation\x12\x1d\n" +
 	"\n" +
-	"exit_token\x18\b \x01(\fR\texitToken\"c\n" +
+	"exit_token\x18\b \x01(\fR\texitToken\"o\n" +
 	"\aChannel\x12\x17\n" +
 	"\x13CHANNEL_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aCONTROL\x10\x01\x12\x0f\n" +
 	"\vREPLICATION\x10\x02\x12\f\n" +
 	"\bTRANSFER\x10\x03\x12\t\n" +
 	"\x05AUDIT\x10\x04\x12\b\n" +
-	"\x04EXIT\x10\x05\"&\n" +
+	"\x04EXIT\x10\x05\x12\n" +
+	"\n" +
+	"\x06STATUS\x10\x06\"&\n" +
 	"\n" +
 	"HelloReply\x12\x18\n" +
 	"\arefusal\x18\x01 \x01(\tR\arefusalB&Z$polaris.example/grantd/internal/wireb\x06proto3"

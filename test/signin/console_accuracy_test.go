@@ -193,11 +193,11 @@ func TestRevokedPendingRequestNamesItsCause(t *testing.T) {
 	requireText(t, s.getPage(""), "Its entitlement was narrowed by "+admin.subject)
 }
 
-func TestTrailsShowEndsThroughGroupsAndNameWhatTheyOmit(t *testing.T) {
+func TestTrailsShowEndsThroughGroups(t *testing.T) {
 	s, name := startAdminSession(t)
 	s.runAsAdmin(t, "group", "create", name)
 	s.runAsAdmin(t, "group", "add-member", name, name, "--ttl", "1h")
 	s.runAsAdmin(t, "suspend-subject", name, "--allow-unknown")
 	requireText(t, s.getPage("audit?group="+name), "add member", "suspend subject")
-	requireText(t, s.getPage("audit.csv?subject="+name), "incomplete", "former groups")
+	requireNoText(t, s.getPage("audit.csv?subject="+name), "incomplete")
 }

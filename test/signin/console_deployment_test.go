@@ -51,7 +51,7 @@ func TestConsoleDeployment(t *testing.T) {
 	harness.RequireNoError(t, f.cluster.SetWitnessFault(t.Context(), "b2", witness.Fault{Offset: 2 * time.Hour}))
 	s.runAtEachWidth("wrong witness", func(s *consoleSession) {
 		s.openPage("cluster")
-		s.requirePage("wrong-witness", "b2 witness_silent", "chronyc tracking", "tolerates 1 more failure")
+		s.requirePage("wrong-witness", "b2 clock_wrong", "chronyc tracking", "tolerates 1 more failure")
 		s.openURL(s.getDevURL(3, "cluster"))
 		s.requirePage("own-wrong-witness", "This node refuses checks", "b2 clock_wrong")
 		s.waitForCount(".finding", 1)
@@ -59,12 +59,12 @@ func TestConsoleDeployment(t *testing.T) {
 	harness.RequireNoError(t, f.cluster.SetWitnessFault(t.Context(), "c1", witness.Fault{Offset: -time.Hour}))
 	s.runAtEachWidth("two wrong witnesses", func(s *consoleSession) {
 		s.openPage("cluster")
-		s.requirePage("two-wrong-witnesses", "b2, c1 witness_silent", "One more failure stops the cluster")
+		s.requirePage("two-wrong-witnesses", "b2 clock_wrong", "c1 clock_wrong", "One more failure can stop the cluster")
 	})
 	harness.RequireNoError(t, f.cluster.Kill(t.Context(), "c1"))
 	s.runAtEachWidth("dead node", func(s *consoleSession) {
 		s.openPage("cluster")
-		s.requirePage("dead-node", "c1 node_down", "journalctl", "One more failure stops the cluster", "Serving, with 2 problems")
+		s.requirePage("dead-node", "c1 node_down", "journalctl", "One more failure can stop the cluster", "Serving, with 2 problems")
 	})
 }
 

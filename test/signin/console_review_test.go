@@ -122,6 +122,7 @@ func TestCommandsListWhatASubjectHasThroughGroups(t *testing.T) {
 	s.runAs(s.subject, "request", name+"-db", "incident")
 	for line, expectedSuffix := range map[string]string{
 		"list-resources SUBJECT --all-grants": "/docs", "list-subjects NAME/docs --all-grants": "-team",
+		"list-resources SUBJECT read --all-grants": "/docs", "list-subjects read NAME/docs --all-grants": "-team",
 		"list --group NAME-team --include-inherited": "/docs", "group members --subject SUBJECT --include-inherited": "-parent",
 		"group members --added-by SUBJECT": "-team", "group members NAME-parent --search TEAM": "-team", "group list --admin SUBJECT": "-team",
 		"entitlement list --approvable --subject SUBJECT": "-db", "requests list --subject SUBJECT": "-db",

@@ -53,7 +53,7 @@ func testOffboarding(s *consoleSession) {
 	s.waitForText("#live", "1–4 of 4", "job:nightly")
 
 	s.openPage("audit?subject=" + leaver)
-	s.requirePage("inherited-audit", "inherited through "+name+"-staff", "omits those of former groups")
+	s.requirePage("inherited-audit", "inherited through "+name+"-staff", "that it had at the time")
 	s.openPage("audit?direct=on&subject=" + leaver)
 	s.waitForText("main", "through a group are omitted")
 	requireNoText(s.t, s.getText("#events"), "/wiki/")

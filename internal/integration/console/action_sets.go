@@ -43,6 +43,14 @@ func (p *page) ListDeletedSets(names []string) []string {
 	})
 }
 
+// allowsNothing reports whether record is a grant that has lost all its actions, or has only action sets that are empty or deleted.
+func (p *page) allowsNothing(record timedRecord) bool {
+	g, isGrant := record.(*pb.Grant)
+	return isGrant && len(g.GetActions()) == len(g.GetLostActions()) && !slices.ContainsFunc(g.GetActionSets(), func(name string) bool {
+		return len(p.getActionsBySet()[name]) > 0 || p.actionsBySet == nil
+	})
+}
+
 func showActionSets(p *page) error {
 	sets, err := p.listActionSets()
 	return p.renderResult("action_sets", sets, err)
@@ -131,7 +139,7 @@ func describeActionSetUpdate(p *page) (*form, error) {
 	}
 	changedIndex := strconv.FormatUint(current.GetChangedIndex(), 10)
 	view := p.newConfirmation("Edit an action set", "The change applies at once. Delegations and running elevations "+
-		"lose a removed action too, but gain none.", "Save", "name")
+		"lose a removed action permanently, even if it is added again, and gain none.", "Save", "name")
 	view.Inputs = append([]input{newSetActionsInput(current.GetActions()), newHiddenInput(changedIndexField, changedIndex)}, view.Inputs...)
 	view.HasVersion = true
 	if err != nil {
@@ -150,13 +158,20 @@ func describeActionSetUpdate(p *page) (*form, error) {
 }
 
 func (p *page) addActionSetUsage(view *form, name string) error {
-	grants, grantsError := p.listGrants(&pb.ListGrantsRequest{ActionSet: name}, maxListedCount)
+	grants, grantsError := p.listGrants(&pb.ListGrantsRequest{ActionSet: name, IncludeDerived: true}, maxListedCount)
 	entitlements, entitlementsError := fetchMatches(p.newEntitlementFetcher(&pb.ListEntitlementsRequest{}),
 		func(e *pb.Entitlement) bool { return slices.Contains(e.GetActionSets(), name) })
 	if err := cmp.Or(grantsError, entitlementsError); err != nil {
 		return err
 	}
-	view.Facts = append(view.Facts, fact{"Affects", grants.FormatCount("root grant") + " and " + entitlements.FormatCount("entitlement")})
+	var counts []string
+	for _, origin := range []string{"root grant", "delegation", "running elevation"} {
+		matching := slices.DeleteFunc(slices.Clone(grants.Items), func(g *pb.Grant) bool { return getOrigin(g) != origin })
+		if len(matching) > 0 || len(counts) == 0 {
+			counts = append(counts, list[*pb.Grant]{matching, grants.NextPageToken}.FormatCount(origin))
+		}
+	}
+	view.Facts = append(view.Facts, fact{"Affects", joinList(counts) + " and " + entitlements.FormatCount("entitlement")})
 	grantsNote := note{LinkLabel: "List the grants", LinkURL: formatURL("grants", "action_set", name)}
 	if len(grants.Items) > 0 {
 		grantsNote.Text = "It is granted to " + formatExamples(grants.Items, func(g *pb.Grant) string {
@@ -174,4 +189,15 @@ func (p *page) addActionSetUsage(view *form, name string) error {
 			note{Text: "It can be requested through " + formatExamples(entitlements.Items, (*pb.Entitlement).GetName) + "."})
 	}
 	return nil
+}
+
+func getOrigin(g *pb.Grant) string {
+	switch {
+	case g.GetRequestId() != "":
+		return "running elevation"
+	case g.GetParentGrantId() != "":
+		return "delegation"
+	default:
+		return "root grant"
+	}
 }

@@ -21,6 +21,8 @@ const (
 	// formTimeLayout is the value of a datetime-local input.
 	formTimeLayout   = "2006-01-02T15:04"
 	maxDownloadCount = maxListCalls * maxListedCount
+	// maxPreparationDuration is how long each of the maxListCalls of a page follows the empty pages of a preparing search.
+	maxPreparationDuration = 500 * time.Millisecond
 )
 
 // auditSearch reads the pages of one query, and collects their gaps.
@@ -28,6 +30,8 @@ type auditSearch struct {
 	page  *page
 	query *pb.QueryAuditRequest
 	gaps  []*pb.AuditGap
+	// isPreparing is that of the last response.
+	isPreparing bool
 }
 
 func (p *page) parseAuditSearch() (*auditSearch, error) {
@@ -57,10 +61,11 @@ func (p *page) parseTimeField(name string) (*timestamppb.Timestamp, error) {
 func (s *auditSearch) fetchPage(pageToken string, pageSize uint32) ([]*pb.AuditMatch, string, error) {
 	s.query.PageToken, s.query.PageSize = pageToken, pageSize
 	response, err := s.page.audit.QueryAudit(s.page.request.Context(), s.query)
-	if isAboutField(err, includeInheritedField) && s.page.tolerateLimit("changes to the subject's groups", err) == nil {
-		s.query.IncludeInherited = false
-		return s.fetchPage(pageToken, pageSize)
+	for deadline := time.Now().Add(maxPreparationDuration); response.GetIsPreparing() && time.Now().Before(deadline); {
+		s.query.PageToken = response.GetNextPageToken()
+		response, err = s.page.audit.QueryAudit(s.page.request.Context(), s.query)
 	}
+	s.isPreparing = response.GetIsPreparing()
 	s.gaps = audit.AppendGaps(s.gaps, response.GetGaps()...)
 	return response.GetMatches(), response.GetNextPageToken(), err
 }
@@ -72,6 +77,9 @@ func showAudit(p *page) error {
 	}
 	matches, err := fetchTable(p, search.fetchPage)
 	p.Omissions = append(p.Omissions, audit.DescribeOmissions(matches.Items, search.gaps)...)
+	if search.isPreparing {
+		p.Omissions = append(p.Omissions, "the search is still reading the membership history; choose Next to continue")
+	}
 	query := p.request.URL.Query()
 	query.Del(positionField)
 	return p.renderResult("audit", map[string]any{
@@ -103,9 +111,6 @@ func downloadAudit(p *page) error {
 		}
 	}
 	omissions := slices.Concat(p.Omissions, audit.DescribeOmissions(matches.Items, search.gaps))
-	if search.query.GetIncludeInherited() {
-		omissions = append(omissions, "changes to the subject's former groups and to action sets are omitted")
-	}
 	if matches.NextPageToken != "" {
 		omissions = append(omissions, fmt.Sprintf("the search stopped after %d events; narrow its time range", len(matches.Items)))
 	}

@@ -88,7 +88,8 @@ func listNestedFields(label string, message protoreflect.Message) []fact {
 // GetRepetitionURL returns the request form with the values of the caller's own request in match, or "".
 func (p *page) GetRepetitionURL(match *pb.AuditMatch) string {
 	request, ttl := match.GetEvent().GetWrite().GetRequestAccess(), ""
-	if request.GetEntitlement() == "" || match.GetEvent().GetErrorReason() != "" || match.GetCaller().GetSubject() != p.Caller.GetSubject() {
+	if request.GetEntitlement() == "" || match.GetEvent().GetErrorReason() != "" || match.GetCaller().GetSubject() != p.Caller.GetSubject() ||
+		!p.CanRequest(request.GetEntitlement()) {
 		return ""
 	}
 	if request.GetTtl() != nil {

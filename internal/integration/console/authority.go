@@ -28,13 +28,21 @@ func (p *page) GetAuthority() *authority {
 	return p.authority
 }
 
+// listRoles returns the bindings of subject, or all if subject is empty.
+func (p *page) listRoles(subject string) ([]*pb.RoleBinding, error) {
+	return fetchWholeList(func(pageToken string, pageSize uint32) ([]*pb.RoleBinding, string, error) {
+		response, err := p.admin.ListRoles(p.request.Context(), &pb.ListRolesRequest{Subject: subject, PageToken: pageToken, PageSize: pageSize})
+		return response.GetBindings(), response.GetNextPageToken(), err
+	})
+}
+
 func (p *page) listIssuerScopes() (scopes []model.Pattern) {
 	// Only an auditor can read the scopes of its groups. Any other issuer sees little outside its scopes.
 	if !p.authority.IsAuditor {
 		return []model.Pattern{model.NewPattern(model.AllResources)}
 	}
-	roles, _ := p.admin.ListRoles(p.request.Context(), &pb.ListRolesRequest{})
-	for _, role := range roles.GetBindings() {
+	roles, _ := p.listRoles("")
+	for _, role := range roles {
 		if role.GetRole() == "issuer" && (role.GetSubject() == p.Caller.GetSubject() || slices.Contains(p.Caller.GetGroups(), role.GetGroup())) {
 			for _, scope := range role.GetScopes() {
 				scopes = append(scopes, model.NewPattern(scope.GetResource()))

@@ -38,7 +38,7 @@ type nodeRow struct {
 }
 
 type clusterView struct {
-	doctor.LocalDiagnosis
+	doctor.NodeDiagnosis
 	// Decision is nil while the replica has no decision interval.
 	Decision       *bar
 	AxisHalfWidth  time.Duration
@@ -46,7 +46,14 @@ type clusterView struct {
 	ReachableCount int
 }
 
-func showCluster(p *page) error { return p.renderResult("cluster", newClusterView(p.Status), nil) }
+func showCluster(p *page) error {
+	status, err := p.admin.GetStatus(p.request.Context(), &pb.GetStatusRequest{IncludePeerStatuses: true})
+	if err != nil {
+		return err
+	}
+	p.Status = status
+	return p.renderResult("cluster", newClusterView(status), nil)
+}
 
 // axis maps times around origin to percentages.
 type axis struct {
@@ -114,11 +121,11 @@ func newClusterView(status *pb.GetStatusResponse) clusterView {
 	}
 	clockAxis := newAxis(intervals)
 	view := clusterView{Decision: clockAxis.newBar(status.GetInterval(), nil), AxisHalfWidth: clockAxis.halfWidth}
-	view.LocalDiagnosis = doctor.DiagnoseLocally(status, time.Now())
+	view.NodeDiagnosis = doctor.DiagnoseFromNode(status, time.Now())
 	for _, node := range status.GetNodes() {
 		name := node.GetNode().GetName()
 		view.Nodes = append(view.Nodes, nodeRow{
-			NodeStatus: node, IsLeader: name == status.GetLeader(), Health: getHealth(view.LocalDiagnosis, node),
+			NodeStatus: node, IsLeader: name == status.GetLeader(), Health: getHealth(view.Diagnosis, status, name),
 			Clock: clockAxis.newBar(node.GetInterval(), status.GetInterval()), Lag: highestIndex - getAppliedIndex(node),
 		})
 		if node.GetReachable() && !node.GetRepliesMissing() {
@@ -128,14 +135,20 @@ func newClusterView(status *pb.GetStatusResponse) clusterView {
 	return view
 }
 
-func getHealth(diagnosis doctor.LocalDiagnosis, node *pb.NodeStatus) string {
+// getHealth calls a node healthy only if its own status says so.
+func getHealth(diagnosis doctor.Diagnosis, status *pb.GetStatusResponse, node string) string {
 	for _, finding := range diagnosis.Findings {
-		if slices.Contains(finding.Nodes, node.GetNode().GetName()) {
+		if slices.Contains(finding.Nodes, node) {
 			return string(finding.Severity)
 		}
 	}
-	if diagnosis.IsInMinority || !node.GetReachable() {
+	answers := append([]*pb.GetStatusResponse{status}, status.GetPeerStatuses()...)
+	switch index := slices.IndexFunc(answers, func(answer *pb.GetStatusResponse) bool { return answer.GetNode() == node }); {
+	case index < 0:
 		return "unknown"
+	case answers[index].GetReady():
+		return "healthy"
+	default:
+		return string(doctor.Critical)
 	}
-	return "healthy"
 }

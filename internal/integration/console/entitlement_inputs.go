@@ -91,6 +91,9 @@ func parseEntitlement(values url.Values) (*pb.Entitlement, error) {
 		Requesters: requesters, Approvers: approvers,
 		MaxTtl: maxTTL, ApprovalTimeout: approvalTimeout, RequiredApprovals: uint32(approvalCount), BreakGlass: values.Get("break_glass") != "",
 	}
+	if definition.BreakGlass && approvers.SizeVT() == 0 {
+		definition.RequiredApprovals = 0 // The checkbox says "no approval", and the count has a default of 1.
+	}
 	for _, line := range splitLines(values.Get(additionalResourcesField)) {
 		actions, resource, hasResource := strings.Cut(line, " ")
 		if !hasResource || strings.HasSuffix(actions, ",") {

@@ -124,6 +124,7 @@ func newEntitlementOutcome(summary string) func(*page, *pb.WriteResult) (notice,
 
 var entitlementCreationForm = formHandler{
 	nameFields:      entitlementNameFields,
+	findDoubts:      findEntitlementDoubts,
 	describeOutcome: newEntitlementOutcome("Entitlement created."),
 	describeForm: func(*page) (*form, error) {
 		defaults := &pb.Entitlement{RequiredApprovals: 1, MaxTtl: durationpb.New(15 * time.Minute), ApprovalTimeout: durationpb.New(time.Hour)}
@@ -153,6 +154,7 @@ var entitlementCreationForm = formHandler{
 
 var entitlementUpdateForm = formHandler{
 	nameFields:      entitlementNameFields,
+	findDoubts:      findEntitlementDoubts,
 	describeOutcome: newEntitlementOutcome("Entitlement updated. Running access is unchanged, except that of removed requesters."),
 	describeForm: func(p *page) (*form, error) {
 		current, err := p.findEntitlement(p.GetField("entitlement"), pb.ListEntitlementsRequest_SCOPE_UNSPECIFIED)

@@ -25,7 +25,7 @@ var apiTermPattern = regexp.MustCompile(strings.Join([]string{
 	`\bsuch as \w+`,
 	`(?:\b(?:the |its |no )?(?:grant|ancestor|membership|request|entitlement) )?(?:"e_[0-9a-f]{24}"|\b[egmr]_[0-9a-f]{24}\b)`,
 	`"(?:[^"\\]|\\.)*"`,
-	` at index \d+`,
+	` at index \d+| \(--[a-z-]+\)`,
 	timePattern.String(),
 	`\b(?:\d+h)?(?:\d+m)?\d+(?:\.\d+)?s\b`,
 	`\b[a-z]{2,}(?:_[a-z]+)+\b|\bttl\b|\b[A-Z_]{6,}\b`,
@@ -56,7 +56,7 @@ func rewordTerm(term string) string {
 	switch {
 	case strings.HasPrefix(term, `"`), strings.HasPrefix(term, "such as "):
 		return term
-	case strings.HasPrefix(term, " at index "):
+	case strings.HasPrefix(term, " at index "), strings.HasPrefix(term, " (--"):
 		return ""
 	default:
 		return formatLabel(term)
@@ -64,6 +64,16 @@ func rewordTerm(term string) string {
 }
 
 func formatLabel(field string) string { return cmp.Or(labelsByField[field], formatName(field)) }
+
+// formatFieldPath turns a path such as "entitlement.approvers.subjects[0]" into "approvers, subjects".
+func formatFieldPath(path string) string {
+	var labels []string
+	for field := range strings.SplitSeq(strings.TrimPrefix(path, "entitlement."), ".") {
+		name, _, _ := strings.Cut(field, "[")
+		labels = append(labels, formatLabel(name))
+	}
+	return joinList(labels)
+}
 
 func capitalizeText(text string) string {
 	if text == "" || text[0] < 'a' || text[0] > 'z' {
@@ -74,7 +84,11 @@ func capitalizeText(text string) string {
 
 // DescribeFailure returns the message of p.Failure as a sentence.
 func (p *page) DescribeFailure() string {
-	message := strings.TrimSuffix(rewordMessage(strings.TrimPrefix(p.Failure.Message, "entitlement.")), ".") + "."
+	message, field := p.Failure.Message, p.Failure.Metadata["field"]
+	if detail, hasField := strings.CutPrefix(message, field+": "); hasField {
+		message = formatFieldPath(field) + ": " + detail
+	}
+	message = strings.TrimSuffix(rewordMessage(message), ".") + "."
 	if !p.Failure.IsRetryable() {
 		return capitalizeText(message)
 	}

@@ -76,6 +76,8 @@ type formHandler struct {
 	runWrite     func(p *page, operationID string) (*pb.WriteResult, error)
 	// nameFields are the inputs in which a space can be a mistyped separator.
 	nameFields []string
+	// findDoubts optionally lists further values that need a confirmation.
+	findDoubts func(*page) []doubt
 	// summary is the notice of a removal whose result does not describe itself.
 	summary string
 	// describeOutcome is required for a form with an operation ID, whose result may be that of an earlier submission.
@@ -128,7 +130,7 @@ func (h formHandler) showForm(p *page) error {
 func (h formHandler) submitForm(p *page) (err error) {
 	var result *pb.WriteResult
 	formID, write := p.GetField(operationIDField), func(operationID string) (*pb.WriteResult, error) { return h.runWrite(p, operationID) }
-	if err := p.checkSpacedNames(h.nameFields); err != nil {
+	if err := p.checkDoubts(h); err != nil {
 		return h.renderForm(p, formID, err)
 	}
 	if h.needsFormID() {
@@ -169,8 +171,8 @@ func (h formHandler) renderForm(p *page, formID string, submissionError error) e
 		}
 		i.HasFocus = index == focusIndex
 	}
-	if p.spacedNamesHash != "" {
-		view.Inputs = append(view.Inputs, newHiddenInput(confirmedNamesField, p.spacedNamesHash))
+	if p.doubtsHash != "" {
+		view.Inputs = append(view.Inputs, newHiddenInput(confirmedDoubtsField, p.doubtsHash))
 	}
 	return p.renderResult("form", view, err)
 }

@@ -30,7 +30,7 @@ func showGrants(p *page) error {
 	}
 	filter := &pb.ListGrantsRequest{
 		Subject: p.GetField("subject"), Group: p.GetField("group"), Action: action,
-		ActionSet: p.GetField("action_set"), Issuer: p.GetField("issuer"),
+		ActionSet: p.GetField("action_set"), IncludeDerived: true, Issuer: p.GetField("issuer"),
 		ParentGrantId: p.GetField("parent"), IncludeInactive: p.GetField("ended") != "",
 	}
 	filter.IncludeInherited = p.GetField("inherited") != "" && filter.Subject+filter.Group != ""
@@ -63,6 +63,7 @@ func (p *page) newAccessFetcher(subject, action, resource string) pageFetcher[*p
 }
 
 // showLookup defaults to the caller's own access, unless an auditor asks about a resource.
+// The default stays out of the form, where it would restrict the next search.
 func showLookup(p *page) error {
 	subject, resource := p.GetField("subject"), p.GetField("resource")
 	action, err := parseName("action", p.GetField("action"))
@@ -71,7 +72,6 @@ func showLookup(p *page) error {
 	}
 	if subject == "" && (resource == "" || !p.GetAuthority().IsAuditor) {
 		subject = p.Caller.GetSubject()
-		p.request.Form.Set("subject", subject)
 	}
 	accesses, err := fetchTable(p, p.newAccessFetcher(subject, action, resource))
 	return p.renderResult("lookup", accesses, err)

@@ -49,7 +49,7 @@ func showGroups(p *page) error {
 	}
 	groups, groupsError := searchList(p, p.newGroupFetcher(filter),
 		func(group *pb.Group) []string { return []string{group.GetName(), group.GetDescription()} })
-	memberships, err := fetchList("", maxListedCount, p.newMembershipFetcher(&pb.ListMembershipsRequest{}))
+	memberships, err := fetchList("", maxListedCount, p.newMembershipFetcher(&pb.ListMembershipsRequest{Subject: p.Caller.GetSubject()}))
 	return p.renderResult("groups", map[string]any{"Groups": groups, "SeesAll": seesAll, "Memberships": memberships}, cmp.Or(groupsError, err))
 }
 

@@ -45,8 +45,8 @@ func (r *issuedRecords) addRight(format string, arguments ...any) {
 }
 
 func (p *page) addIssuedRole(issued *issuedRecords, request *pb.RoleRequest) error {
-	response, err := p.admin.ListRoles(p.request.Context(), &pb.ListRolesRequest{Subject: request.GetSubject()})
-	for _, binding := range response.GetBindings() {
+	bindings, err := p.listRoles(request.GetSubject())
+	for _, binding := range bindings {
 		if binding.GetRole() == request.GetRole() && binding.GetSubject() == request.GetSubject() && binding.GetGroup() == request.GetGroup() {
 			issued.addRight("%s has the role %s", cmp.Or(binding.GetSubject(), binding.GetGroup()), binding.GetRole())
 		}

@@ -2,6 +2,7 @@ package console
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -47,6 +48,16 @@ func fetchList[T any](pageToken string, count int, fetchPage pageFetcher[T]) (li
 		}
 	}
 	return result, nil
+}
+
+// fetchWholeList reads all pages of a list whose pages are limited only in bytes.
+func fetchWholeList[T any](fetchPage pageFetcher[T]) (all []T, err error) {
+	for items, pageToken := []T(nil), ""; ; {
+		items, pageToken, err = fetchPage(pageToken, math.MaxInt32)
+		if all = append(all, items...); pageToken == "" {
+			return all, err
+		}
+	}
 }
 
 // FormatCount returns a text such as "3 grants" or "at least 1000 grants".

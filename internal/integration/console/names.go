@@ -1,7 +1,6 @@
 package console
 
 import (
-	"cmp"
 	"slices"
 	"strconv"
 	"strings"
@@ -93,30 +92,6 @@ func splitActionLines(text string) (actions []string) {
 	return actions
 }
 
-// confirmedNamesField has a hash of the names with spaces about which the form has asked.
-const confirmedNamesField = "confirmed_names"
-
-// checkSpacedNames refuses the first submission of a name with an inner space in one of fields, because it may be two names.
-func (p *page) checkSpacedNames(fields []string) error {
-	var firstField string
-	var names []string
-	for _, field := range fields {
-		for _, name := range splitActionLines(p.GetField(field)) {
-			if len(strings.Fields(name)) > 1 && !needsQuotes(name) {
-				firstField, names = cmp.Or(firstField, field), append(names, name)
-			}
-		}
-	}
-	if len(names) == 0 {
-		return nil
-	}
-	if p.spacedNamesHash = hashValue(joinList(names)); p.spacedNamesHash == p.GetField(confirmedNamesField) {
-		return nil
-	}
-	return apierror.NewInvalid(firstField, "%s has a space, so it is one name and not a list. Nothing was sent. "+
-		"Correct it, or send the form again if it is right", formatExamples(names, model.Quote))
-}
-
 // suspectName is a searched name that probably has a typing error.
 type suspectName struct{ Field, Name, Problem string }
 
@@ -129,6 +104,8 @@ func (p *page) ListSuspectNames() (suspects []suspectName) {
 		switch name := p.GetField(field); {
 		case model.IsPadded(name):
 			suspects = append(suspects, suspectName{field, name, "starts or ends with white space"})
+		case field == "action" && isReversedScope(p.GetField("resource"), name):
+			suspects = append(suspects, suspectName{field, name, "looks like a resource, so the two may be reversed"})
 		case field != "action" && strings.Contains(name, ","):
 			suspects = append(suspects, suspectName{field, name, "is read as one name, not as a list"})
 		}

@@ -34,8 +34,10 @@ type page struct {
 	hasReadActionSets bool
 	// isReadableByGroup is the cache of CanOpenGroup.
 	isReadableByGroup map[string]bool
-	// spacedNamesHash is set by checkSpacedNames.
-	spacedNamesHash string
+	// isRequestableByEntitlement is the cache of CanRequest.
+	isRequestableByEntitlement map[string]bool
+	// doubtsHash is set by checkDoubts.
+	doubtsHash string
 
 	// Caller and CSRFToken are unset without a session.
 	Caller    *wire.Caller
@@ -66,6 +68,7 @@ func (p *page) connectAPI(connection grpc.ClientConnInterface) (err error) {
 	p.elevation, p.audit = pb.NewElevationServiceClient(connection), pb.NewAuditServiceClient(connection)
 	p.admin, p.requestsByID = pb.NewAdminServiceClient(connection), map[string]*pb.AccessRequest{}
 	p.isDeletedByGroup, p.refusalsByEntitlement = map[string]bool{}, map[string]string{}
+	p.isRequestableByEntitlement = map[string]bool{}
 	p.Status, err = p.admin.GetStatus(p.request.Context(), &pb.GetStatusRequest{})
 	p.Now = cmp.Or(p.Status.GetInterval().GetLatest(), p.Status.GetTimeFloor()).AsTime()
 	return err

@@ -56,6 +56,9 @@ func (p *page) describeFollowUp(isExtension bool) (*form, error) {
 	if !isExtension && target == nil {
 		p.addNarrowing(view, earlier)
 	}
+	if denial := earlier.GetClosure(); earlier.GetState() == pb.AccessRequest_DENIED {
+		view.Facts = append(view.Facts, fact{"Denied by", denial.GetSubject()}, fact{"Reason", cmp.Or(denial.GetReason(), "None was given")})
+	}
 	if view.Entitlement.GetBreakGlass() {
 		view.SubmitLabel += " with break-glass"
 	}
@@ -107,4 +110,13 @@ func newFollowUpForm(isExtension bool) formHandler {
 			})
 		},
 	}
+}
+
+// CanRequest returns false if the entitlement with the given name or ID is known to be revoked, or unavailable to the caller.
+func (p *page) CanRequest(entitlement string) bool {
+	if _, isKnown := p.isRequestableByEntitlement[entitlement]; !isKnown {
+		_, err := p.findEntitlement(entitlement, pb.ListEntitlementsRequest_REQUESTABLE)
+		p.isRequestableByEntitlement[entitlement] = !isNotFound(err)
+	}
+	return p.isRequestableByEntitlement[entitlement]
 }

@@ -79,6 +79,7 @@ func (p *page) listRequestInputs(entitlement *pb.Entitlement, ttl *durationpb.Du
 	if entitlement != nil {
 		ttlHint, approvalRule = "At most "+formatDuration(entitlement.GetMaxTtl()), formatApprovalRule(entitlement)
 		p.request.Form.Del(approvalRuleField)
+		ttl = durationpb.New(min(ttl.AsDuration(), entitlement.GetMaxTtl().AsDuration()))
 	}
 	if entitlement.GetRequiredApprovals() > 0 {
 		ttlHint += ", counted from the approval"

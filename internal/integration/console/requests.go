@@ -25,7 +25,7 @@ func showAccess(p *page) error {
 	if err != nil {
 		return err
 	}
-	memberships, err := fetchList("", maxListedCount, p.newMembershipFetcher(&pb.ListMembershipsRequest{}))
+	memberships, err := fetchList("", maxListedCount, p.newMembershipFetcher(&pb.ListMembershipsRequest{Subject: p.Caller.GetSubject()}))
 	if err != nil {
 		return err
 	}

@@ -110,26 +110,33 @@ func (p *page) addSubjectAuthority(view *subjectView) error {
 // addIssuedRecords searches the audit log, which is indexed by caller, and reads the present state of each result.
 // No listing has the grants of an issuer, and a page could examine only the oldest 100,000 of a cluster.
 func (p *page) addIssuedRecords(view *subjectView) error {
-	search := &auditSearch{page: p, query: &pb.QueryAuditRequest{Subject: view.Subject}}
+	if err := p.addElevations(&view.Issued, view.authoredEntitlements); err != nil && !isNotFound(err) {
+		return err
+	}
+	// Each kind has its own search and limits, so that many records of one kind hide none of another.
+	for _, kind := range []issuedKind{issuedRight, issuedGrant, issuedMembership} {
+		if err := p.addIssuedRecordsOfKind(&view.Issued, view.Subject, kind); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (p *page) addIssuedRecordsOfKind(issued *issuedRecords, subject string, kind issuedKind) error {
+	search := &auditSearch{page: p, query: &pb.QueryAuditRequest{Subject: subject, SecurityOnly: kind == issuedRight}}
 	matches, err := fetchMatches(search.fetchPage, func(match *pb.AuditMatch) bool {
-		change := match.GetEvent().GetChange()
-		isOwnRequest := change.GetRequestId() != "" && change.GetSubject() == view.Subject
-		return match.GetCaller().GetSubject() == view.Subject &&
-			(slices.Contains(issuingKinds, change.GetKind()) && !isOwnRequest || hasIndirectRecords(match.GetEvent()))
+		return match.GetCaller().GetSubject() == subject && getIssuedKind(match) == kind
 	})
 	if err != nil {
 		return err
 	}
-	issued, isSeen := &view.Issued, map[string]bool{}
-	issued.IsTruncated = matches.NextPageToken != "" || len(search.gaps) > 0
+	issued.IsTruncated = issued.IsTruncated || matches.NextPageToken != "" || len(search.gaps) > 0
 	// A record whose original end has passed is valid only if someone has renewed it, so those are read last.
 	hasOriginalEndPassed := func(match *pb.AuditMatch) bool {
 		end := match.GetEvent().GetChange().GetExpiresAt()
 		return end != nil && !end.AsTime().After(p.Now)
 	}
-	if err := p.addElevations(issued, view.authoredEntitlements); err != nil && !isNotFound(err) {
-		return err
-	}
+	isSeen := map[string]bool{}
 	for _, match := range slices.Concat(slices.DeleteFunc(slices.Clone(matches.Items), hasOriginalEndPassed), matches.Items) {
 		changes, isIndirect := listChanges(match), hasIndirectRecords(match.GetEvent())
 		if isIndirect {
@@ -140,7 +147,7 @@ func (p *page) addIssuedRecords(view *subjectView) error {
 			if isSeen[id] {
 				continue
 			}
-			if len(isSeen) == maxCascadeReadCount || len(issued.Grants)+len(issued.Memberships) >= pageSize {
+			if len(isSeen) == maxCascadeReadCount || kind == issuedGrant && len(issued.Grants) >= pageSize || len(issued.Memberships) >= pageSize {
 				issued.IsTruncated = true
 				return nil
 			}
@@ -158,7 +165,32 @@ func (p *page) addIssuedRecords(view *subjectView) error {
 	return nil
 }
 
-var issuingKinds = []pb.Change_Kind{pb.Change_GRANT_CREATED, pb.Change_GRANT_RENEWED, pb.Change_MEMBER_ADDED, pb.Change_MEMBERSHIP_RENEWED}
+// issuedKind is what an event gave to others.
+type issuedKind int
+
+const (
+	issuedNothing issuedKind = iota
+	// issuedRight is a role or the administration of a group.
+	issuedRight
+	issuedGrant
+	issuedMembership
+)
+
+func getIssuedKind(match *pb.AuditMatch) issuedKind {
+	change := match.GetEvent().GetChange()
+	switch kind := change.GetKind(); {
+	case change.GetRequestId() != "" && change.GetSubject() == match.GetCaller().GetSubject():
+		return issuedNothing
+	case kind == pb.Change_GRANT_CREATED, kind == pb.Change_GRANT_RENEWED, kind == pb.Change_REQUEST_APPROVED:
+		return issuedGrant
+	case kind == pb.Change_MEMBER_ADDED, kind == pb.Change_MEMBERSHIP_RENEWED:
+		return issuedMembership
+	case hasIndirectRecords(match.GetEvent()):
+		return issuedRight
+	default:
+		return issuedNothing
+	}
+}
 
 // addIssuedRecord adds the grant or the membership of change, unless it has ended.
 func (p *page) addIssuedRecord(issued *issuedRecords, change *pb.Change) error {

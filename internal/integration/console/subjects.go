@@ -31,8 +31,17 @@ func (p *page) listSuspendedSubjects() ([]string, error) {
 	if !p.GetAuthority().IsAuditor {
 		return nil, nil
 	}
-	response, err := p.admin.ListSuspendedSubjects(p.request.Context(), &pb.ListSuspendedSubjectsRequest{})
-	return response.GetSubjects(), err
+	return p.fetchSuspendedSubjects()
+}
+
+func (p *page) fetchSuspendedSubjects() ([]string, error) {
+	return fetchWholeList(func(pageToken string, pageSize uint32) ([]string, string, error) {
+		response, err := p.admin.ListSuspendedSubjects(
+			p.request.Context(),
+			&pb.ListSuspendedSubjectsRequest{PageToken: pageToken, PageSize: pageSize},
+		)
+		return response.GetSubjects(), response.GetNextPageToken(), err
+	})
 }
 
 var suspensionForm = formHandler{
@@ -55,8 +64,8 @@ var suspensionForm = formHandler{
 
 var reinstatementForm = formHandler{
 	describeOutcome: func(p *page, _ *pb.WriteResult) (notice, error) {
-		response, err := p.admin.ListSuspendedSubjects(p.request.Context(), &pb.ListSuspendedSubjectsRequest{})
-		if slices.Contains(response.GetSubjects(), p.GetField("subject")) {
+		suspended, err := p.fetchSuspendedSubjects()
+		if slices.Contains(suspended, p.GetField("subject")) {
 			err = newUndoneError("the subject has been suspended again since. Send it again to end that suspension too.")
 		}
 		return notice{Text: "Subject reinstated."}, err

@@ -77,6 +77,9 @@ func listActions(source interface {
 },
 ) []string {
 	labels := slices.Clone(source.GetActions())
+	if g, isGrant := source.(*pb.Grant); isGrant {
+		labels = slices.DeleteFunc(labels, func(action string) bool { return slices.Contains(g.GetLostActions(), action) })
+	}
 	for _, name := range source.GetActionSets() {
 		labels = append(labels, "set "+name)
 	}
@@ -131,6 +134,8 @@ func (p *page) GetGrantState(g timedRecord) string {
 		return "revoked"
 	case !g.GetExpiresAt().AsTime().After(p.Now):
 		return "expired"
+	case p.allowsNothing(g):
+		return "allows nothing"
 	case g.GetNotBefore().AsTime().After(p.Now):
 		return "scheduled"
 	default:

@@ -37,19 +37,29 @@ type Format struct {
 
 // readRows calls visit for each row of a CSV or JSON Lines input. The row is valid during the call.
 func (f *Format) readRows(input io.Reader, visit func(*row) error) error {
-	text := bufio.NewReaderSize(transform.NewReader(input, unicode.BOMOverride(transform.Nop)), maxRowBytes)
-	start, err := text.Peek(maxRowBytes)
-	if err != nil && !errors.Is(err, io.EOF) {
+	text, isJSON, err := decodeText(input)
+	if err != nil {
 		return err
-	}
-	isJSON := jsonStart.Match(start)
-	if !bytes.ContainsRune(start, '\n') {
-		text = bufio.NewReaderSize(carriageReturnReader{text}, maxRowBytes)
 	}
 	if isJSON {
 		return f.readJSONLines(text, visit)
 	}
 	return f.readCSV(text, visit)
+}
+
+// decodeText returns input as UTF-8 whose lines end in a line feed, and whether it starts like JSON.
+func decodeText(input io.Reader) (text *bufio.Reader, isJSON bool, _ error) {
+	text = bufio.NewReaderSize(transform.NewReader(input, unicode.BOMOverride(transform.Nop)), maxRowBytes)
+	start, err := text.Peek(maxRowBytes)
+	if errors.Is(err, io.EOF) {
+		text = bufio.NewReaderSize(bytes.NewReader(start), maxRowBytes) // Another read of a terminal would wait for more input.
+	} else if err != nil {
+		return nil, false, err
+	}
+	if !bytes.ContainsRune(start, '\n') {
+		text = bufio.NewReaderSize(carriageReturnReader{text}, maxRowBytes)
+	}
+	return text, jsonStart.Match(start), nil
 }
 
 // carriageReturnReader reads the lines of a spreadsheet's "CSV (Macintosh)", which end in a carriage return alone.

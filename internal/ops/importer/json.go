@@ -21,8 +21,8 @@ type jsonParser struct {
 	decoder jsontext.Decoder
 }
 
-func (f *Format) readJSONLines(input *bufio.Reader, visit func(*row) error) error {
-	parser, current := &jsonParser{format: f}, new(row)
+// visitJSONLines calls visit for each line that is neither blank nor a comment.
+func visitJSONLines(input *bufio.Reader, visit func(lineNumber int, line []byte) error) error {
 	for lineNumber := 1; ; lineNumber++ {
 		line, err := readLine(input, lineNumber)
 		if errors.Is(err, io.EOF) {
@@ -34,15 +34,22 @@ func (f *Format) readJSONLines(input *bufio.Reader, visit func(*row) error) erro
 		if len(line) == 0 || line[0] != '{' && isComment(string(line)) {
 			continue
 		}
+		if err := visit(lineNumber, line); err != nil {
+			return err
+		}
+	}
+}
+
+func (f *Format) readJSONLines(input *bufio.Reader, visit func(*row) error) error {
+	parser, current := &jsonParser{format: f}, new(row)
+	return visitJSONLines(input, func(lineNumber int, line []byte) error {
 		*current = row{line: lineNumber}
 		current.err = parser.parseObject(line, current)
 		if _, isSyntaxError := errors.AsType[*jsontext.SyntacticError](current.err); isSyntaxError {
 			current.err = fmt.Errorf("expected one whole JSON object on each line: %w", current.err)
 		}
-		if err := visit(current); err != nil {
-			return err
-		}
-	}
+		return visit(current)
+	})
 }
 
 func (p *jsonParser) parseObject(line []byte, r *row) error {

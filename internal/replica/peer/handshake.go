@@ -140,7 +140,7 @@ func (t *Transport) checkHello(c *connection, hello *wire.Hello) error {
 		return fmt.Errorf("cluster ID is %q, expected %q", hello.ClusterId, t.options.ClusterID)
 	case hello.ToNode != t.options.Node:
 		return fmt.Errorf("the connection is for node %q, but reached node %q", hello.ToNode, t.options.Node)
-	case hello.Channel < wire.Hello_CONTROL || hello.Channel > wire.Hello_EXIT:
+	case hello.Channel < wire.Hello_CONTROL || hello.Channel > wire.Hello_STATUS:
 		return fmt.Errorf("channel %d is unknown", hello.Channel)
 	case hello.Channel == wire.Hello_EXIT:
 	case hello.Channel >= wire.Hello_TRANSFER && (hello.TransferRequest == nil || t.options.ServeTransfer == nil):

@@ -41,6 +41,8 @@ func (t *Transport) OpenTransfer(ctx context.Context, from string, request *wire
 	channel := wire.Hello_TRANSFER
 	if request.GetLastAuditSequence() != 0 {
 		channel = wire.Hello_AUDIT
+	} else if request.GetIsStatus() {
+		channel = wire.Hello_STATUS
 	}
 	c, err := t.dialRemote(ctx, r, &wire.Hello{Channel: channel, TransferRequest: request})
 	if err != nil {

@@ -67,14 +67,19 @@ func (r *messageReceiver) ReceiveMessage(reserveMemory func(int) *apierror.Error
 		return nil, convertReadError(err)
 	}
 	byteCount := int(binary.BigEndian.Uint32(r.header[1:]))
-	if r.header[0] != 0 {
-		return nil, apierror.NewInvalid("body", "compressed messages are not accepted")
-	} else if byteCount > r.maxBytes {
+	if byteCount > r.maxBytes {
 		return nil, rpc.NewRequestSizeError(r.maxBytes)
+	} else if r.header[0] != 0 {
+		return r.receiveCompressed(byteCount, reserveMemory)
 	}
 	if err := reserveMemory(byteCount); err != nil {
 		return nil, err
 	}
+	return r.readMessage(byteCount)
+}
+
+// readMessage returns the next byteCount bytes, which are valid until freeMessage.
+func (r *messageReceiver) readMessage(byteCount int) ([]byte, error) {
 	r.stream.consumeMessage(byteCount)
 	if byteCount > admission.MaxSmallBytes {
 		defer time.AfterFunc(uploadTimeout, func() { _ = getConnection(r.source.Context()).socket.Close() }).Stop()

@@ -34,6 +34,8 @@ type Replica interface {
 	session.Replica
 	Write(ctx context.Context, caller *wire.Caller, writes []*pb.Write) ([]*pb.WriteResult, error)
 	GetStatus() *pb.GetStatusResponse
+	ServeStatus(getStatus func() *pb.GetStatusResponse)
+	CollectPeerStatuses() []*pb.GetStatusResponse
 	GetSummary() *tables.Summary
 	GetTimeBounds() model.TimeBounds
 	StageNode(staged *wire.StagedNode) error
@@ -83,6 +85,7 @@ func NewBackend(options Options) *Backend {
 	s := &service{Options: options}
 	hub := &watch.Hub{Read: s.Replica.Read, ReadForCaller: s.readState, GetShutdownError: s.GetShutdownError, Logger: s.Logger}
 	s.Metrics.AddStatus(s.getMetricsStatus)
+	s.Replica.ServeStatus(s.getMetricsStatus)
 	s.Metrics.AddGauge("grantd_watchers", "Open watches.", func() float64 { return float64(hub.GetWatcherCount()) })
 	b := &Backend{Backend: s.Replica, Hub: hub, Validator: s, service: s, handlers: map[string]grpc.UnaryHandler{}}
 	b.sessions = &session.Hub{Replica: s.Replica, Admission: s.Admission, GetShutdownError: s.GetShutdownError, Logger: s.Logger}

@@ -29,11 +29,14 @@ func (s *service) getStatus() *pb.GetStatusResponse {
 	return status
 }
 
-func (s *service) GetStatus(ctx context.Context, _ *pb.GetStatusRequest) (*pb.GetStatusResponse, error) {
+func (s *service) GetStatus(ctx context.Context, request *pb.GetStatusRequest) (*pb.GetStatusResponse, error) {
 	// The status comes first: if it shows that the replica has caught up, so has the state that authenticates the caller.
 	status, caller := s.getStatus(), authn.GetCaller(ctx)
 	if err := s.authenticateWithoutQuorum(ctx, caller); err != nil {
 		return nil, err
+	}
+	if request.GetIncludePeerStatuses() {
+		status.PeerStatuses = s.Replica.CollectPeerStatuses()
 	}
 	policy := s.Replica.GetSummary().Access
 	// "grantd node replace" needs the details without a quorum, and issues a certificate for that subject with the authority's key.
@@ -49,7 +52,7 @@ func (s *service) GetStatus(ctx context.Context, _ *pb.GetStatusRequest) (*pb.Ge
 	return status, nil
 }
 
-// getMetricsStatus returns the status from which the metrics are derived.
+// getMetricsStatus returns the status from which the metrics are derived, and which peers get.
 func (s *service) getMetricsStatus() *pb.GetStatusResponse {
 	status := s.getStatus()
 	if mayLackRevocations(status) {
@@ -68,6 +71,9 @@ func mayLackRevocations(status *pb.GetStatusResponse) bool {
 func withholdDetails(status *pb.GetStatusResponse) *pb.GetStatusResponse {
 	status.DetailsWithheld, status.AuditArchive = true, nil
 	status.GrantCount, status.LeaseCheckCount, status.QuorumCheckCount, status.PeakQuotaUtilization = 0, 0, 0, 0
+	for _, peerStatus := range status.PeerStatuses {
+		withholdDetails(peerStatus)
+	}
 	if record := status.TrustRecord; record != nil {
 		status.TrustRecord = &pb.TrustRecord{Retirements: record.Retirements}
 	}

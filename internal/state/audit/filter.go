@@ -52,23 +52,24 @@ func widenWildcards(pattern model.Pattern) string {
 // SearchKeys has lists of key hashes. A segment can match only if it has a key of each list.
 type SearchKeys [][]uint64
 
-// NewSearchKeys returns the keys of a query. subject replaces that of request, and each of subjectGroups can match in its place.
-func NewSearchKeys(subject string, request *pb.QueryAuditRequest, subjectGroups ...string) (keys SearchKeys) {
+// NewSearchKeys returns the keys of a query. subject replaces that of request.
+// Each of inheritedGroups can match instead of the subject, or without a subject instead of the group.
+func NewSearchKeys(subject string, request *pb.QueryAuditRequest, inheritedGroups ...string) (keys SearchKeys) {
 	if request.GetBreakGlassOnly() {
 		keys = append(keys, []uint64{keyBreakGlass.hashKey("")})
 	}
 	if request.GetSecurityOnly() {
 		keys = append(keys, []uint64{keySecurity.hashKey("")})
 	}
+	var inherited []uint64
+	for _, group := range inheritedGroups {
+		inherited = append(inherited, keyGroup.hashKey(group))
+	}
 	if subject != "" {
-		alternatives := []uint64{keySubject.hashKey(subject)}
-		for _, group := range subjectGroups {
-			alternatives = append(alternatives, keyGroup.hashKey(group))
-		}
-		keys = append(keys, alternatives)
+		keys, inherited = append(keys, append(inherited, keySubject.hashKey(subject))), nil
 	}
 	if request.GetGroup() != "" {
-		keys = append(keys, []uint64{keyGroup.hashKey(request.GetGroup())})
+		keys = append(keys, append(inherited, keyGroup.hashKey(request.GetGroup())))
 	}
 	if resource := widenWildcards(model.NewPattern(request.GetResource())); resource != "" && resource != model.AllResources {
 		var alternatives []uint64

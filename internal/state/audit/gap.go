@@ -8,12 +8,14 @@ import (
 )
 
 var explanationsByCause = map[pb.AuditGap_Cause]string{
-	pb.AuditGap_EXPIRED:         "are older than the retention",
-	pb.AuditGap_OVER_BUDGET:     "were dropped to keep this voter's audit archive within its disk budget",
-	pb.AuditGap_FETCHING:        "are not on this voter yet; try again later, or at another voter",
-	pb.AuditGap_LOST:            "are on no voter's disk",
-	pb.AuditGap_CHECK_REPLICA:   "are kept only by voters, and this is a check replica",
-	pb.AuditGap_CASCADE_UNKNOWN: "do not list all grants that their revocations ended by cascade",
+	pb.AuditGap_EXPIRED:             "are older than the retention",
+	pb.AuditGap_OVER_BUDGET:         "were dropped to keep this voter's audit archive within its disk budget",
+	pb.AuditGap_FETCHING:            "are not on this voter yet; try again later, or at another voter",
+	pb.AuditGap_LOST:                "are on no voter's disk",
+	pb.AuditGap_CHECK_REPLICA:       "are kept only by voters, and this is a check replica",
+	pb.AuditGap_CASCADE_UNKNOWN:     "do not list all grants that their revocations ended by cascade",
+	pb.AuditGap_MEMBERSHIPS_UNKNOWN: "are unavailable, so a membership that began in them and has since expired is unknown",
+	pb.AuditGap_INHERITANCE_LIMIT:   "have more groups, memberships or grants of this member than one search can follow; search by group",
 }
 
 // DescribeGap returns a sentence without its capital letter and period.

@@ -8,6 +8,7 @@ import (
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/state/audit"
+	"polaris.example/grantd/internal/state/keyspace"
 	"polaris.example/grantd/internal/wire"
 	"polaris.example/grantd/internal/wire/fields"
 )
@@ -31,7 +32,7 @@ type Backlog struct {
 func (r *Reader) GetBacklog(first uint64) (Backlog, error) {
 	chain := r.Chain
 	backlog := Backlog{FirstSequence: chain.lastSequence + 1, PreviousHash: chain.lastHash, Floor: r.Floor}
-	r.scanRange(newSequencePrefix(PrefixComplete, first), []byte{PrefixComplete + 1}, func(key, value []byte) bool {
+	r.scanRange(newSequencePrefix(keyspace.PrefixAudit, first), []byte{keyspace.PrefixAudit + 1}, func(key, value []byte) bool {
 		previousHash := bytes.Clone(audit.FindPreviousHash(fields.Find(value, storedRecordField).Content))
 		position := parseRecordKey(key)
 		backlog = Backlog{position.sequence, previousHash, position.floor, chain.complete.totalBytes - position.offset}
@@ -44,7 +45,7 @@ func (r *Reader) GetBacklog(first uint64) (Backlog, error) {
 func (r *Reader) ReadBacklog(segment *audit.SegmentBuilder, first uint64, maxBytes int) error {
 	segment.Reset(r.HistoryID)
 	splitter, next := recordSplitter{evidenceReader: r.newEvidenceReader()}, first
-	lower, upper := recordRange{PrefixComplete, first, r.Chain.lastSequence}.getKeyBounds()
+	lower, upper := recordRange{keyspace.PrefixAudit, first, r.Chain.lastSequence}.getKeyBounds()
 	r.scanRange(lower, upper, func(key, value []byte) bool {
 		sequence := parseRecordKey(key).sequence
 		record, evidence := splitter.splitRecord(sequence, key, value)

@@ -12,6 +12,7 @@ import (
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/state/audit"
+	"polaris.example/grantd/internal/state/keyspace"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -56,8 +57,8 @@ func (c *Chain) ToStored() *wire.StoredAuditChain {
 func DecodeChain(stored *wire.StoredAuditChain) Chain {
 	return Chain{
 		lastSequence: stored.GetLastSequence(), lastHash: stored.GetLastHash(), lastSecurityHash: stored.GetLastSecurityHash(),
-		complete:   decodeWindow(stored.GetComplete(), PrefixComplete, defaultCompleteBytes),
-		security:   decodeWindow(stored.GetSecurity(), PrefixSecurity, defaultSecurityBytes),
+		complete:   decodeWindow(stored.GetComplete(), keyspace.PrefixAudit, defaultCompleteBytes),
+		security:   decodeWindow(stored.GetSecurity(), keyspace.PrefixSecurityAudit, defaultSecurityBytes),
 		firstFloor: model.Time(stored.GetFirstFloorUnixNanos()), recentObservations: stored.GetRecentObservations(),
 		refusalUsages: stored.GetRefusalUsages(), refusalPeriodEnd: model.Time(stored.GetRefusalPeriodEndUnixNanos()),
 		minLoweredFloor: model.Time(stored.GetMinLoweredFloorUnixNanos()), maxLoweredFloor: model.Time(stored.GetMaxLoweredFloorUnixNanos()),

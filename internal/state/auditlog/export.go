@@ -4,6 +4,7 @@ import (
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/state/audit"
+	"polaris.example/grantd/internal/state/keyspace"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -26,7 +27,7 @@ func (r *Reader) ExportPage(request *pb.ExportAuditRequest) (*pb.ExportAuditResp
 	start := request.GetStartSequence()
 	if start < first && (start == 0 || request.GetAllowGaps()) {
 		response.Records = r.completeRecords(
-			r.readRecords(maxDecodedBytes, recordRange{PrefixSecurity, max(start, firstSecurity.sequence), first - 1}),
+			r.readRecords(maxDecodedBytes, recordRange{keyspace.PrefixSecurityAudit, max(start, firstSecurity.sequence), first - 1}),
 		)
 		start = first
 	}
@@ -35,7 +36,7 @@ func (r *Reader) ExportPage(request *pb.ExportAuditRequest) (*pb.ExportAuditResp
 	case start >= stored.sequence:
 		response.Records = append(
 			response.Records,
-			r.completeRecords(r.readRecords(maxDecodedBytes-response.SizeVT(), recordRange{PrefixComplete, start, chain.lastSequence}))...)
+			r.completeRecords(r.readRecords(maxDecodedBytes-response.SizeVT(), recordRange{keyspace.PrefixAudit, start, chain.lastSequence}))...)
 	case len(response.Records) == 0:
 		response.Records, refusal = r.exportSpan(r.findSpan(start, stored), start, first)
 	}
@@ -96,14 +97,14 @@ func (r *Reader) ReadConsecutiveRecords(first, last uint64) ([]*wire.StoredAudit
 		return nil, nil
 	}
 	readable, isRetained := r.getReadableWindow(), false
-	r.scanRange(newSequencePrefix(PrefixComplete, first), newSequencePrefix(PrefixComplete, first+1), func(key, _ []byte) bool {
+	r.scanRange(newSequencePrefix(keyspace.PrefixAudit, first), newSequencePrefix(keyspace.PrefixAudit, first+1), func(key, _ []byte) bool {
 		isRetained = readable.isRetained(parseRecordKey(key))
 		return false
 	})
 	if !isRetained {
 		return r.readArchivedRecords(first, last, r.findFirstRecord(readable, 0))
 	}
-	return r.readRecords(maxDecodedBytes, recordRange{PrefixComplete, first, last}), nil
+	return r.readRecords(maxDecodedBytes, recordRange{keyspace.PrefixAudit, first, last}), nil
 }
 
 // readArchivedRecords is ReadConsecutiveRecords for a first that precedes stored, the first record of the readable window.

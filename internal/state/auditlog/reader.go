@@ -27,8 +27,12 @@ type Reader struct {
 	Archive   Archive
 	// Cascades is required only by SearchPage and ReadBacklog.
 	Cascades CascadeResolver
+	// Grants and Histories are required only by SearchPage with include_inherited.
+	Grants    GrantSource
+	Histories *InheritanceCache
 
-	err error
+	unfinishedHistory *inheritance
+	err               error
 }
 
 // GetError returns the first storage failure.

@@ -1,9 +1,7 @@
 package auditlog
 
 import (
-	"bytes"
 	"fmt"
-	"maps"
 	"math"
 	"slices"
 
@@ -15,49 +13,19 @@ import (
 )
 
 const (
-	// The audit log has no secondary index, which would cost every write two random inserts. A query
-	// skips segments by their filters, searches the other encoded records, and decodes only likely matches.
-	maxSearchedBytes = 16 << 20
-	// maxDecodedBytes ends a page of a query, an export or a watch.
-	maxDecodedBytes = 1 << 20
 	// observationBytes is about what a reference to an observation adds to an exported record.
 	observationBytes = 160
+	// maxMatchBytes and maxGapCount keep a page below gRPC's default message limit of 4 MiB.
+	maxMatchBytes = 3 << 20
+	maxGapCount   = 1000
+	// maxRestartCount bounds how often a search reads its membership history anew without completing it.
+	// It exceeds the number of replicas among which a load balancer spreads the pages.
+	maxRestartCount = 64
 
 	tokenFormat = "%d-%d"
+	// inheritedTokenFormat adds the last record of the history, the restarts, and a page count that makes each token distinct.
+	inheritedTokenFormat = tokenFormat + "-%d-%d-%d"
 )
-
-// cascadesField is the encoding of Change.cascades, which every record with a cascade contains.
-var cascadesField = []byte{11 << 3, 1}
-
-// search is the progress of a Query from the newest record downward.
-type search struct {
-	*Reader
-	Query
-	startTime, endTime model.Time
-	keys               audit.SearchKeys
-	// grantees are those whose ends by cascade can match.
-	grantees []string
-
-	next                        eventPosition
-	searchedBytes, decodedBytes int
-	response                    *pb.QueryAuditResponse
-}
-
-// recordRange is the records of one window from the sequence first to last.
-type recordRange struct {
-	prefix      byte
-	first, last uint64
-}
-
-func (s recordRange) getKeyBounds() (lower, upper []byte) {
-	return newSequencePrefix(s.prefix, s.first), newSequencePrefix(s.prefix, s.last+1)
-}
-
-// eventPosition selects the last record to read, and how many of its events.
-type eventPosition struct {
-	sequence   uint64
-	eventCount int
-}
 
 // Query is a QueryAuditRequest that has been validated, except for its page token, and authorized.
 type Query struct {
@@ -69,219 +37,199 @@ type Query struct {
 	IsRestricted bool
 	// MinIndex excludes the records of earlier log entries.
 	MinIndex uint64
-	// StartsByGroup has the groups of Subject whose changes match too.
-	StartsByGroup map[string]GroupStart
 }
 
-// listGrantees returns the subject and the keys of the groups whose records the query selects, or nil if it names none.
-func (q Query) listGrantees() (grantees []string) {
-	if q.Subject != "" {
-		grantees = append(grantees, q.Subject)
-	} else if group := q.Request.GetGroup(); group != "" {
-		grantees = append(grantees, model.GetGroupKey(group))
+// getGrantee returns the subject or the key of the group whose records the query selects, or "" if it names none.
+func (q Query) getGrantee() string {
+	if group := q.Request.GetGroup(); q.Subject == "" && group != "" {
+		return model.GetGroupKey(group)
 	}
-	for _, group := range slices.Sorted(maps.Keys(q.StartsByGroup)) {
-		grantees = append(grantees, model.GetGroupKey(group))
-	}
-	return grantees
+	return q.Subject
+}
+
+// search is the progress of a Query from the newest record downward.
+type search struct {
+	scan
+	Query
+	// history is nil unless the request has include_inherited.
+	history                 *inheritance
+	historySequence         uint64
+	restartCount, pageCount uint32
+
+	matches    []*pb.AuditMatch
+	matchBytes int
+	// matchBudget counts the work of comparing events with history.
+	matchBudget pageBudget
 }
 
 // SearchPage returns one page of events, newest first.
 func (r *Reader) SearchPage(query Query) (*pb.QueryAuditResponse, *apierror.Error) {
-	last, request := r.Chain.lastSequence, query.Request
-	s := &search{
-		Reader: r, Query: query, startTime: model.TimeFromProto(request.GetStartTime()), endTime: model.MaxTime,
-		keys: audit.NewSearchKeys(query.Subject, request, slices.Sorted(maps.Keys(query.StartsByGroup))...),
-		next: eventPosition{last, math.MaxInt}, response: &pb.QueryAuditResponse{}, grantees: query.listGrantees(),
+	s := &search{Query: query, scan: scan{Reader: r, pageBudget: &pageBudget{}}}
+	failure := s.parsePageToken()
+	if failure == nil && query.Request.GetIncludeInherited() {
+		failure = s.loadHistory()
 	}
-	if token := request.GetPageToken(); token != "" {
-		if _, err := fmt.Sscanf(token, tokenFormat, &s.next.sequence, &s.next.eventCount); err != nil || s.next.sequence > last {
-			return nil, apierror.NewInvalid("page_token", "%s is not a next_page_token", model.Quote(token))
+	if failure != nil {
+		return nil, failure
+	}
+	response := &pb.QueryAuditResponse{IsPreparing: s.history != nil && !s.history.isComplete}
+	if !response.IsPreparing {
+		s.recordFilter, s.visitRecord = s.newFilter(), s.searchRecord
+		s.scanSpans()
+	}
+	response.Matches, response.Gaps = s.matches, s.gaps
+	switch {
+	case s.next.sequence == 0:
+	case s.history == nil:
+		response.NextPageToken = fmt.Sprintf(tokenFormat, s.next.sequence, s.next.eventCount)
+	default:
+		response.NextPageToken = fmt.Sprintf(inheritedTokenFormat,
+			s.next.sequence, s.next.eventCount, s.historySequence, s.restartCount, s.pageCount+1)
+		r.unfinishedHistory = s.history
+	}
+	return response, nil
+}
+
+// SaveSearch keeps the membership history of the last SearchPage for the next page.
+// The owner calls it only if no read has failed, because a failed read leaves the history incomplete.
+func (r *Reader) SaveSearch() {
+	if r.unfinishedHistory != nil {
+		r.Histories.putHistory(r.unfinishedHistory)
+		r.unfinishedHistory = nil
+	}
+}
+
+func (s *search) parsePageToken() *apierror.Error {
+	last, token := s.Chain.lastSequence, s.Request.GetPageToken()
+	s.next, s.historySequence = eventPosition{last, math.MaxInt}, last
+	fieldCount, _ := fmt.Sscanf(token, inheritedTokenFormat,
+		&s.next.sequence, &s.next.eventCount, &s.historySequence, &s.restartCount, &s.pageCount)
+	if token != "" && fieldCount < 2 || s.next.sequence > s.historySequence || s.historySequence > last {
+		return apierror.NewInvalid("page_token", "%s is not a next_page_token", model.Quote(token))
+	}
+	return nil
+}
+
+// loadHistory continues to read the membership history. The page that completes it reports its gaps.
+func (s *search) loadHistory() *apierror.Error {
+	key := inheritanceKey{historyID: s.HistoryID, lastSequence: s.historySequence, member: s.getGrantee()}
+	if s.history = s.Histories.takeHistory(key); s.history == nil {
+		if s.restartCount++; s.restartCount > maxRestartCount {
+			return apierror.New(apierror.LimitExceeded, "too many searches with include_inherited run at once; start this search again later")
+		}
+		s.history = newInheritance(key)
+	}
+	s.history.readHistory(s.Reader, s.pageBudget)
+	if s.history.isComplete {
+		s.restartCount = 0
+		if s.next == (eventPosition{s.historySequence, math.MaxInt}) {
+			s.gaps = s.history.listGaps(s.Floor)
+			s.next.eventCount-- // Marks the gaps as reported, and still exceeds the events of any record.
 		}
 	}
-	if request.GetEndTime() != nil {
-		s.endTime = model.TimeFromProto(request.GetEndTime())
-	}
-	s.searchSpans()
-	if s.next.sequence > 0 {
-		s.response.NextPageToken = fmt.Sprintf(tokenFormat, s.next.sequence, s.next.eventCount)
-	}
-	return s.response, nil
+	return nil
 }
 
-// searchSpans reads each record from the best source that has it: a segment, the complete window, or the security window.
-func (s *search) searchSpans() {
-	complete, security := s.getReadableWindow(), &s.Chain.security
-	stored := s.findFirstRecord(complete, 0)
-	firstSecurity := s.findFirstRecord(security, 0)
-	if firstSecurity.offset == 0 {
-		firstSecurity.sequence = 1 // No security record has been dropped.
+func (s *search) newFilter() recordFilter {
+	filter := recordFilter{
+		startTime: model.TimeFromProto(s.Request.GetStartTime()), endTime: model.MaxTime,
+		isSecurityOnly: s.Request.GetSecurityOnly(), text: []byte(s.Subject), groups: map[string]bool{},
 	}
-	for s.next.sequence > 0 && s.err == nil && !s.isPageFull() {
-		span := s.findSpan(s.next.sequence, stored)
-		hasSecurityRecords := s.Request.GetSecurityOnly() && s.next.sequence >= firstSecurity.sequence
-		switch {
-		case hasSecurityRecords && s.Subject == "":
-			s.searchWindow(security, firstSecurity.sequence)
-		case span.isSegment():
-			s.searchSegment(span)
-		case s.next.sequence >= stored.sequence:
-			s.searchWindow(complete, max(span.FirstSequence, stored.sequence))
-		case hasSecurityRecords:
-			s.searchWindow(security, max(span.FirstSequence, firstSecurity.sequence))
-		default:
-			s.addGap(span, span.Absence)
-			s.searchWindow(security, span.FirstSequence)
+	if s.Request.GetEndTime() != nil {
+		filter.endTime = model.TimeFromProto(s.Request.GetEndTime())
+	}
+	if grantee := s.getGrantee(); grantee != "" {
+		filter.grantees = []string{grantee}
+	}
+	var groups []string
+	if s.history != nil {
+		groups = s.history.listGroups()
+		if len(s.history.grantsBySet) > 0 {
+			filter.setChanges = s.history.setChanges
 		}
 	}
-}
-
-func (s *search) isPageFull() bool {
-	return len(s.response.Matches) >= s.PageSize || s.searchedBytes >= maxSearchedBytes || s.decodedBytes >= maxDecodedBytes
-}
-
-func (s *search) overlapsTime(span Span) bool {
-	return model.Time(span.MaxFloorUnixNanos) >= s.startTime && model.Time(span.MinFloorUnixNanos) < s.endTime
-}
-
-func (s *search) addGap(span Span, cause pb.AuditGap_Cause) {
-	if s.overlapsTime(span) {
-		s.response.Gaps = audit.AppendGaps(s.response.Gaps, span.toGap(cause))
+	for _, group := range groups {
+		filter.groups[group], filter.grantees = true, append(filter.grantees, model.GetGroupKey(group))
 	}
-}
-
-// skipTo moves the search down to the end of the record with the given sequence.
-func (s *search) skipTo(sequence uint64) {
-	if sequence < s.next.sequence {
-		s.next = eventPosition{sequence, math.MaxInt}
-	}
-}
-
-// searchWindow searches the records of w down to the sequence first.
-func (s *search) searchWindow(w *window, first uint64) {
-	minKeyFloor := s.startTime
-	if minKeyFloor <= s.Chain.maxLoweredFloor {
-		minKeyFloor = min(minKeyFloor, s.Chain.minLoweredFloor)
-	}
-	records := recordRange{
-		w.prefix,
-		max(first, s.findFirstRecord(w, minKeyFloor).sequence),
-		min(s.next.sequence, s.findFirstRecord(w, s.endTime).sequence-1),
-	}
-	isDone, subject := true, []byte(s.Subject)
-	if lower, upper := records.getKeyBounds(); records.first <= records.last {
-		s.setError(s.Store.ScanReverse(lower, upper, func(key, value []byte) bool {
-			s.skipTo(parseRecordKey(key).sequence)
-			isDone = !s.isPageFull()
-			if !isDone {
-				return false
-			}
-			s.searchedBytes += len(value)
-			if !bytes.Contains(value, subject) && !bytes.Contains(value, cascadesField) && !s.mayNameGroup(value) {
-				return true
-			}
-			s.decodedBytes += len(value)
-			stored, isDecoded := s.decodeRecord(key, value)
-			record := &wire.SegmentRecord{Record: stored.Record}
-			if s.grantees != nil && isDecoded {
-				s.setError(s.Cascades.ResolveCascades([]*wire.SegmentRecord{record}, s.grantees, func() {}))
-			}
-			isDone = isDecoded && s.searchRecord(record)
-			return isDone
-		}))
-	}
-	if isDone {
-		s.skipTo(first - 1)
-	}
-}
-
-func (s *search) searchSegment(span Span) {
-	if s.overlapsTime(span) {
-		if span.HasUnknownCascade && s.grantees != nil {
-			s.addGap(span, pb.AuditGap_CASCADE_UNKNOWN)
-		}
-		requiredText := []byte(s.Subject)
-		if len(s.StartsByGroup) > 0 {
-			requiredText = nil
-		}
-		records, searchedBytes, err := s.Archive.SearchSegment(span.SegmentHeader, s.keys, requiredText)
-		if err != nil {
-			s.addGap(span, pb.AuditGap_FETCHING)
-		}
-		s.searchedBytes += searchedBytes + len(s.StartsByGroup)*groupProbeBytes
-		for _, record := range slices.Backward(records) {
-			if record.Record.Sequence <= s.next.sequence && !s.searchRecord(record) {
-				return
-			}
-		}
-	}
-	s.skipTo(span.FirstSequence - 1)
+	filter.keys = audit.NewSearchKeys(s.Subject, s.Request, groups...)
+	return filter
 }
 
 // searchRecord adds the matches of record in reverse, and returns false if the page has no room for one.
 func (s *search) searchRecord(record *wire.SegmentRecord) bool {
 	sequence := record.Record.Sequence
 	floor := int64(model.TimeFromProto(record.Record.TimeFloor))
-	s.skipTo(sequence)
 	isInPeriod := int64(s.startTime) <= floor && floor < int64(s.endTime)
-	if !isInPeriod || record.Record.Index < s.MinIndex || s.Request.GetSecurityOnly() && !record.Record.Security {
+	if !isInPeriod || record.Record.Index < s.MinIndex || s.isSecurityOnly && !record.Record.Security {
 		return true
+	}
+	if len(s.gaps) >= maxGapCount {
+		return false
 	}
 	if record.HasUnknownCascade && s.grantees != nil {
 		header := &wire.SegmentHeader{FirstSequence: sequence, LastSequence: sequence, MinFloorUnixNanos: floor, MaxFloorUnixNanos: floor}
 		s.addGap(Span{SegmentHeader: header}, pb.AuditGap_CASCADE_UNKNOWN)
 	}
-	for position, candidate := range slices.Backward(s.listEvents(record)) {
-		if !s.matchesSubject(candidate) {
-			candidate.throughGroup = s.findAffectedGroup(record.Record, candidate.GetChange())
-		}
-		if position < s.next.eventCount && s.matchesEvent(candidate) {
-			if len(s.response.Matches) == s.PageSize {
-				s.next.eventCount = position + 1
-				return false
-			}
-			s.response.Matches = append(s.response.Matches, s.newMatch(record.Record, candidate))
+	events := slices.DeleteFunc(listEvents(record), func(event loggedEvent) bool { return event.cause != nil && !s.selectsEnd(event) })
+	for position, event := range slices.Backward(events) {
+		if position < s.next.eventCount && !s.searchEvent(record.Record, event) {
+			s.next.eventCount = position + 1
+			return false
 		}
 	}
-	s.skipTo(sequence - 1)
+	s.isStopped = len(s.matches) == s.PageSize
+	return true
+}
+
+// searchEvent adds event if it matches, and returns false if the page ends before it.
+func (s *search) searchEvent(record *pb.AuditRecord, event loggedEvent) bool {
+	if s.matchBudget.isExhausted() {
+		return false
+	}
+	candidate := s.classifyEvent(event)
+	if !s.matchesEvent(candidate) {
+		return true
+	}
+	match := s.newMatch(record, candidate)
+	s.matchBytes += match.SizeVT()
+	if len(s.matches) == s.PageSize || len(s.matches) > 0 && s.matchBytes > maxMatchBytes {
+		return false
+	}
+	s.matches = append(s.matches, match)
 	return true
 }
 
 type searchedEvent struct {
-	*pb.AuditEvent
-	caller      *pb.AuditCaller
-	isByCascade bool
-	// throughGroup is set for an event that matches only through that group of the subject.
+	loggedEvent
+	// isInherited marks an event that concerns the queried subject or group only through throughGroup, or through an action set.
+	isInherited  bool
 	throughGroup string
 }
 
-// listEvents returns the events of record, each followed by the selected records that it ended by cascade.
-func (s *search) listEvents(record *wire.SegmentRecord) (events []searchedEvent) {
-	ends, position := record.CascadeEnds, uint32(0)
-	for _, call := range record.Record.Calls {
-		for _, event := range call.Events {
-			events = append(events, searchedEvent{AuditEvent: event, caller: call.Caller})
-			for ; len(ends) > 0 && ends[0].EventPosition == position; ends = ends[1:] {
-				if s.selectsEnd(record.Record, event.GetChange(), ends[0].Change) {
-					end := &pb.AuditEvent{Write: event.Write, Change: ends[0].Change}
-					events = append(events, searchedEvent{AuditEvent: end, caller: call.Caller, isByCascade: true})
-				}
-			}
-			position++
-		}
+func (s *search) classifyEvent(event loggedEvent) searchedEvent {
+	result := searchedEvent{loggedEvent: event}
+	switch {
+	case s.history == nil:
+	case event.GetChange().GetKind() == pb.Change_ACTION_SET_CHANGED:
+		result.throughGroup, result.isInherited = s.history.findSetHolder(event, s.Request.GetResource(), &s.matchBudget)
+	case s.Subject != "" && !s.matchesSubject(event), s.Subject == "" && !s.matchesGroup(event.GetChange()):
+		result.throughGroup = s.history.findAffectedGroup(event, s.IsRestricted, &s.matchBudget)
+		result.isInherited = result.throughGroup != ""
 	}
-	return events
+	return result
 }
 
-// selectsEnd reports whether end concerns the queried subject or group, and says more about it than its cause does.
-func (s *search) selectsEnd(record *pb.AuditRecord, cause, end *pb.Change) bool {
+// selectsEnd reports whether an end by cascade concerns the query's grantees, and says more about them than its cause does.
+func (s *search) selectsEnd(event loggedEvent) bool {
+	cause, end := event.cause, event.Change
+	_, holder := getHolder(end)
 	switch group := s.Request.GetGroup(); {
 	case s.Subject == "":
 		return group != "" && (cause.GetKind() != pb.Change_GROUP_DELETED || cause.GetGroup() != group)
 	case end.GetSubject() == s.Subject:
 		return group != "" || end.GetKind() != pb.Change_MEMBER_REMOVED || cause.GetSubject() != s.Subject
 	default:
-		return s.findAffectedGroup(record, end) != ""
+		return s.groups[holder]
 	}
 }
 
@@ -290,31 +238,37 @@ func (s *search) matchesResource(change *pb.Change) bool {
 	return changed.Text != "" && model.NewPattern(s.Request.GetResource()).Intersects(changed)
 }
 
-func (s *search) matchesSubject(event searchedEvent) bool {
+func (s *search) matchesSubject(event loggedEvent) bool {
 	// Anyone can name any subject in a write that is refused, so only auditors see those of others.
 	concernsSubject := event.GetChange().GetSubject() == s.Subject && (!s.IsRestricted || event.GetErrorReason() == "")
 	return s.Subject == "" || event.caller.GetSubject() == s.Subject || concernsSubject
 }
 
+func (s *search) matchesGroup(change *pb.Change) bool {
+	group := s.Request.GetGroup()
+	return group == "" || change.GetGroup() == group || change.GetMemberGroup() == group
+}
+
 func (s *search) matchesEvent(event searchedEvent) bool {
 	change := event.GetChange()
-	resource := s.Request.GetResource()
-	group := s.Request.GetGroup()
-	return (event.throughGroup != "" || s.matchesSubject(event)) &&
-		(resource == "" || s.matchesResource(change) || slices.ContainsFunc(event.GetAdditionalChanges(), s.matchesResource)) &&
-		(group == "" || change.GetGroup() == group || change.GetMemberGroup() == group) &&
+	// findSetHolder has compared the resource with those of the grants that name the set.
+	isSetChange := event.isInherited && change.GetKind() == pb.Change_ACTION_SET_CHANGED
+	hasResource := s.Request.GetResource() == "" || isSetChange ||
+		s.matchesResource(change) || slices.ContainsFunc(event.GetAdditionalChanges(), s.matchesResource)
+	hasGroup := s.matchesGroup(change) || event.isInherited && (s.Subject == "" || event.throughGroup == s.Request.GetGroup())
+	return (event.isInherited || s.matchesSubject(event.loggedEvent)) && hasResource && hasGroup &&
 		(!s.Request.GetBreakGlassOnly() || change.GetBreakGlass())
 }
 
 func (s *search) newMatch(record *pb.AuditRecord, event searchedEvent) *pb.AuditMatch {
 	match := &pb.AuditMatch{
 		Sequence: record.Sequence, Index: record.Index, TimeFloor: record.TimeFloor, Interval: record.Interval,
-		Caller: event.caller, Event: event.AuditEvent, ByCascade: event.isByCascade, ThroughGroup: event.throughGroup,
+		Caller: event.caller, Event: event.AuditEvent, ByCascade: event.cause != nil, ThroughGroup: event.throughGroup,
 	}
 	match.Operation, match.Reason = audit.DescribeWrite(event.Write)
 	if s.IsRestricted && event.caller.GetSubject() != s.Subject {
 		match.Caller = &pb.AuditCaller{Subject: event.caller.GetSubject()}
-		if event.isByCascade || event.throughGroup != "" {
+		if match.ByCascade || event.isInherited {
 			// The write and its reason are about someone else.
 			match.Event, match.Reason = &pb.AuditEvent{Change: event.Change}, ""
 		}

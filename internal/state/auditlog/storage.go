@@ -9,6 +9,7 @@ import (
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/state/audit"
+	"polaris.example/grantd/internal/state/keyspace"
 	"polaris.example/grantd/internal/state/kv"
 	"polaris.example/grantd/internal/wire"
 )
@@ -37,7 +38,7 @@ type Writer interface {
 }
 
 func newObservationKey(sequence uint64, position uint32) []byte {
-	return binary.BigEndian.AppendUint32(newSequencePrefix(PrefixObservation, sequence), position)
+	return binary.BigEndian.AppendUint32(newSequencePrefix(keyspace.PrefixObservation, sequence), position)
 }
 
 // storeRecord adds a sealed record to its windows, and strips it in doing so.

@@ -6,6 +6,7 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/state/keyspace"
 	"polaris.example/grantd/internal/state/kv"
 )
 
@@ -37,7 +38,7 @@ func (d *deletion) deleteRecords(r *Reader, batch kv.Batch, w *window, sealed ui
 		return
 	}
 	batch.DeleteRange(newSequencePrefix(w.prefix, d.sequence), newSequencePrefix(w.prefix, end))
-	if w.prefix == PrefixComplete {
+	if w.prefix == keyspace.PrefixAudit {
 		deleteObservations(batch, d.sequence, end)
 	}
 	d.sequence = end

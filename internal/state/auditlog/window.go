@@ -12,13 +12,6 @@ import (
 	"polaris.example/grantd/internal/wire"
 )
 
-// The first bytes of the log's keys in the state's store.
-const (
-	PrefixSecurity    = 'k'
-	PrefixComplete    = 'l'
-	PrefixObservation = 'n'
-)
-
 const (
 	// DefaultMaxAge is the retention of both windows, and of the archive, until an admin sets one.
 	DefaultMaxAge        = 90 * 24 * time.Hour

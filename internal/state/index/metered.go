@@ -88,3 +88,10 @@ func (m Metered) OpenSnapshot(at model.Horizon, interval model.Interval) *Snapsh
 	snapshot.reader.meter.setEnds(StepsPerSlice, math.MaxInt)
 	return snapshot
 }
+
+// MayBeActionSet returns false if no action set has ever had name. It saves a write a read of the store.
+func (m Metered) MayBeActionSet(name string, at model.Horizon) bool {
+	defer m.index.leaveEpoch(m.index.enterEpoch())
+	r := newFloorReader(m.index, at)
+	return r.findName(actionSetPrefix+name) != 0
+}

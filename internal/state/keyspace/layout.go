@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 
 	"polaris.example/grantd/internal/model"
-	"polaris.example/grantd/internal/state/auditlog"
 )
 
 // The key layout. Integers are big-endian, so that keys sort numerically.
@@ -77,10 +76,10 @@ const (
 	PrefixGrant              = 'g'
 	PrefixImport             = 'i'
 	PrefixRevokedSubject     = 'j'
-	PrefixSecurityAudit      = auditlog.PrefixSecurity
-	PrefixAudit              = auditlog.PrefixComplete
+	PrefixSecurityAudit      = 'k'
+	PrefixAudit              = 'l'
 	PrefixMetadata           = 'm'
-	PrefixObservation        = auditlog.PrefixObservation
+	PrefixObservation        = 'n'
 	PrefixOutcome            = 'o'
 	PrefixPendingRequests    = 'p'
 	PrefixRequestQuota       = 'q'

@@ -2,6 +2,9 @@ package queries
 
 import (
 	"cmp"
+	"encoding/hex"
+	"slices"
+	"strings"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
@@ -17,10 +20,29 @@ func (r *Reader) ListRoles(caller *wire.Caller, request *pb.ListRolesRequest) (*
 			return nil, r.finishQuery(0, refusal)
 		}
 	}
-	return &pb.ListRolesResponse{
-		Bindings:        r.summary.Access.ListBindings(request.GetSubject()),
-		DormantBindings: r.view.GetPersonTable().ListDormantRoles(request.GetSubject()),
-	}, r.finishQuery(0, nil)
+	type listedBinding struct {
+		*pb.RoleBinding
+		key    string
+		target *[]*pb.RoleBinding
+	}
+	response := &pb.ListRolesResponse{}
+	var listed []listedBinding
+	addBindings := func(section string, target *[]*pb.RoleBinding, bindings []*pb.RoleBinding) {
+		for _, b := range bindings {
+			// Hexadecimal keeps the order, and makes the separators printable.
+			key := hex.EncodeToString([]byte(strings.Join([]string{section, b.Group, b.Subject, b.Role}, "\x00")))
+			listed = append(listed, listedBinding{b, key, target})
+		}
+	}
+	addBindings("active", &response.Bindings, r.summary.Access.ListBindings(request.GetSubject()))
+	addBindings("dormant", &response.DormantBindings, r.view.GetPersonTable().ListDormantRoles(request.GetSubject()))
+	slices.SortFunc(listed, func(a, b listedBinding) int { return cmp.Compare(a.key, b.key) })
+	selected, nextToken, refusal := selectPage(listed, request, func(b listedBinding) (string, int) { return b.key, b.SizeVT() })
+	for _, b := range selected {
+		*b.target = append(*b.target, b.RoleBinding)
+	}
+	response.NextPageToken = nextToken
+	return response, r.finishQuery(0, refusal)
 }
 
 // WhoAmI describes caller.
@@ -33,22 +55,27 @@ func (r *Reader) WhoAmI(caller *wire.Caller, _ *pb.WhoAmIRequest) (*pb.WhoAmIRes
 }
 
 // ListSuspendedSubjects returns the suspended subjects in lexical order.
-func (r *Reader) ListSuspendedSubjects(caller *wire.Caller, _ *pb.ListSuspendedSubjectsRequest) (*pb.ListSuspendedSubjectsResponse, error) {
+func (r *Reader) ListSuspendedSubjects(
+	caller *wire.Caller,
+	request *pb.ListSuspendedSubjectsRequest,
+) (*pb.ListSuspendedSubjectsResponse, error) {
 	if err := r.finishQuery(0, r.summary.Access.RequireRole(caller, access.RoleAuditor, "list suspended subjects")); err != nil {
 		return nil, err
 	}
-	return &pb.ListSuspendedSubjectsResponse{Subjects: r.summary.Access.ListSuspendedSubjects()}, nil
+	selected, nextToken, refusal := selectPage(r.summary.Access.ListSuspendedSubjects(), request, describeName)
+	return &pb.ListSuspendedSubjectsResponse{Subjects: selected, NextPageToken: nextToken}, r.finishQuery(0, refusal)
 }
 
 // ListRevokedCertificates returns the revoked serial numbers in lexical order.
 func (r *Reader) ListRevokedCertificates(
 	caller *wire.Caller,
-	_ *pb.ListRevokedCertificatesRequest,
+	request *pb.ListRevokedCertificatesRequest,
 ) (*pb.ListRevokedCertificatesResponse, error) {
 	if err := r.finishQuery(0, r.summary.Access.RequireRole(caller, access.RoleAuditor, "list revoked certificates")); err != nil {
 		return nil, err
 	}
-	return &pb.ListRevokedCertificatesResponse{SerialNumbers: r.summary.Access.ListRevokedSerialNumbers()}, nil
+	selected, nextToken, refusal := selectPage(r.summary.Access.ListRevokedSerialNumbers(), request, describeName)
+	return &pb.ListRevokedCertificatesResponse{SerialNumbers: selected, NextPageToken: nextToken}, r.finishQuery(0, refusal)
 }
 
 // resolveListedCaller returns the caller that a list is about: caller itself, or for an auditor

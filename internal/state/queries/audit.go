@@ -18,7 +18,7 @@ import (
 // OpenAuditLog returns a reader of the snapshot's audit log, which authorizes nothing. It is valid until r is closed.
 func (r *Reader) OpenAuditLog() *auditlog.Reader {
 	log := r.view.NewAuditReader(r.archive)
-	log.Cascades = cascade.NewResolver(r.view)
+	log.Cascades, log.Grants, log.Histories = cascade.NewResolver(r.view), grantSource{r.view}, r.histories
 	return log
 }
 
@@ -26,7 +26,7 @@ func (r *Reader) OpenAuditLog() *auditlog.Reader {
 func (r *Reader) QueryAudit(caller *wire.Caller, request *pb.QueryAuditRequest) (*pb.QueryAuditResponse, error) {
 	query, refusal := newAuditQuery(r.summary.Access, caller, r.excludeFormerUsers(caller, request))
 	if refusal == nil && request.GetIncludeInherited() {
-		query.StartsByGroup, refusal = r.findAuditedGroups(query)
+		r.changedIndex, refusal = r.summary.Index, requireMember(query.Subject+request.GetGroup())
 	}
 	if refusal != nil {
 		return nil, r.finishQuery(0, refusal)
@@ -44,7 +44,11 @@ func (r *Reader) QueryAudit(caller *wire.Caller, request *pb.QueryAuditRequest) 
 	if len(response.GetMatches()) > 0 {
 		newestIndex = response.Matches[0].Index
 	}
-	return response, r.finishQuery(newestIndex, refusal)
+	if err := r.finishQuery(newestIndex, refusal); err != nil {
+		return nil, err
+	}
+	log.SaveSearch()
+	return response, nil
 }
 
 // hideRemovalReason returns match without the reason for the removal of a whole subject or group, which is for auditors.

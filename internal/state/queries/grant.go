@@ -12,6 +12,7 @@ import (
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/state/access"
 	"polaris.example/grantd/internal/state/entity"
+	"polaris.example/grantd/internal/state/index"
 	"polaris.example/grantd/internal/state/keyspace"
 	"polaris.example/grantd/internal/state/validation"
 	"polaris.example/grantd/internal/wire"
@@ -30,8 +31,8 @@ type grantFilter struct {
 	subject, resource string
 	parent            model.ID
 	includeInactive   bool
-	// actionSet and issuedBy have no listing, so they only narrow the candidates of the other fields.
-	actionSet, issuedBy string
+	// issuedBy has no listing, so it only narrows the candidates of the other fields.
+	issuedBy string
 	// coveringPatterns has every resource of a grant that may cover coveredPath.
 	coveredPath      string
 	coveringPatterns []string
@@ -78,7 +79,10 @@ func (r *Reader) ListGrants(caller *wire.Caller, request *pb.ListGrantsRequest) 
 		if isMatch {
 			// A candidate that does not match counts too: its revocation may be why, and it may become the page token.
 			listed = g.ToProto(r.observeGrant(g))
-			isMatch = r.matchesFilter(g, filter) && (request.GetAction() == "" || snapshot.HasAction(g.ID, request.Action))
+			isMatch = r.matchesFilter(g, filter) && r.matchesActions(snapshot, g, request)
+			if isMatch {
+				r.markLostActions(g, listed)
+			}
 			if !filter.includeInactive && g.GetValidity().ExpiresAt <= r.summary.Floor {
 				// Another replica lists the grant until it has applied this floor.
 				r.changedIndex = r.summary.Index
@@ -144,7 +148,7 @@ func (r *Reader) authorizeFilter(caller *wire.Caller, request *pb.ListGrantsRequ
 	filter := grantFilter{
 		subject: entity.JoinGrantee(request.GetSubject(), request.GetGroup()), resource: request.GetResource(),
 		includeInactive: request.GetIncludeInactive(), coveredPath: request.GetCoveredPath(),
-		actionSet: request.GetActionSet(), issuedBy: request.GetIssuer(),
+		issuedBy: request.GetIssuer(),
 	}
 	switch {
 	case request.GetParentGrantId() != "":
@@ -174,11 +178,18 @@ func (r *Reader) matchesFilter(g entity.Grant, filter grantFilter) bool {
 		(filter.delegator == nil || r.view.Grants.CanSeeGrant(filter.delegator, g)) &&
 		(g.Subject != filter.presentUser || !r.summary.Access.IsBeforeReuse(g.ID, g.Subject)) &&
 		(filter.resource == "" || g.Resource == filter.resource) &&
-		(filter.actionSet == "" || slices.Contains(g.ActionSets, filter.actionSet) || slices.Contains(g.RequestedActionSets, filter.actionSet)) &&
 		(filter.issuedBy == "" || g.Issuer == filter.issuedBy) &&
 		(filter.coveredPath == "" || g.GetPattern().Covers(model.Pattern{Text: filter.coveredPath})) &&
 		(filter.parent.IsZero() || g.GetParentID() == filter.parent) &&
 		(filter.includeInactive || g.GetValidity().ExpiresAt > r.summary.Floor && r.view.Grants.GetRevokedIndex(g.ID) == 0)
+}
+
+// matchesActions applies the filters action and action_set of request.
+func (r *Reader) matchesActions(snapshot *index.Snapshot, g entity.Grant, request *pb.ListGrantsRequest) bool {
+	set := request.GetActionSet()
+	hasSet := set == "" || slices.Contains(g.ActionSets, set) || slices.Contains(g.RequestedActionSets, set) ||
+		request.GetIncludeDerived() && r.hasActionThroughSet(snapshot, g, set)
+	return hasSet && (request.GetAction() == "" || snapshot.HasAction(g.ID, request.Action))
 }
 
 // isInIssuerScope takes grantFilter.issuer.
@@ -234,9 +245,10 @@ func (r *Reader) GetGrant(caller *wire.Caller, request *pb.GetGrantRequest) (*pb
 	if refusal != nil {
 		return nil, r.finishQuery(0, refusal)
 	}
-	revokedIndex := r.observeGrant(found)
+	described := found.ToProto(r.observeGrant(found))
+	r.markLostActions(found, described)
 	if err := r.finishQuery(0, nil); err != nil {
 		return nil, err
 	}
-	return &pb.GetGrantResponse{Grant: found.ToProto(revokedIndex), Index: r.changedIndex}, nil
+	return &pb.GetGrantResponse{Grant: described, Index: r.changedIndex}, nil
 }

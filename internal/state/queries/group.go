@@ -84,7 +84,8 @@ type membershipFilter struct {
 	after     model.ID
 }
 
-func newMembershipFilter(caller *wire.Caller, request *pb.ListMembershipsRequest) (membershipFilter, *apierror.Error) {
+// newMembershipFilter selects everything by default for an auditor, and the own memberships for any other caller.
+func (r *Reader) newMembershipFilter(caller *wire.Caller, request *pb.ListMembershipsRequest) (membershipFilter, *apierror.Error) {
 	filter := membershipFilter{
 		member: entity.GetMember(request), group: request.GetGroup(), issuer: request.GetIssuer(),
 		memberText: strings.ToLower(request.GetMemberContains()),
@@ -98,7 +99,7 @@ func newMembershipFilter(caller *wire.Caller, request *pb.ListMembershipsRequest
 		failure = apierror.NewInvalid(includeInheritedField, "cannot be combined with group; give subject or member_group")
 	case filter.group != "":
 		failure = cmp.Or(failure, validation.ValidateStoredName(validation.GroupField, filter.group))
-	case filter.issuer == "":
+	case filter.issuer == "" && (request.GetIncludeInherited() || !r.isAuditor(caller)):
 		filter.member = cmp.Or(filter.member, caller.GetSubject())
 	}
 	if token, isValid := request.GetPageToken(), false; token != "" {
@@ -155,7 +156,7 @@ func (r *Reader) walkMembershipCandidates(filter membershipFilter, includeInacti
 
 // resolveMembershipFilter validates and authorizes request.
 func (r *Reader) resolveMembershipFilter(caller *wire.Caller, request *pb.ListMembershipsRequest) (membershipFilter, *apierror.Error) {
-	filter, refusal := newMembershipFilter(caller, request)
+	filter, refusal := r.newMembershipFilter(caller, request)
 	if refusal == nil {
 		refusal = r.authorizeMembershipList(caller, request, filter)
 	}
@@ -186,8 +187,7 @@ func (r *Reader) ListMemberships(caller *wire.Caller, request *pb.ListMembership
 			if group.Name != g.MemberOf {
 				group = r.view.Groups.GetGroup(g.MemberOf)
 			}
-			revokedIndex := cmp.Or(r.view.Grants.GetRevokedIndex(g.ID), group.DeletedIndex)
-			membership = g.ToMembership(min(revokedIndex, cmp.Or(group.DeletedIndex, revokedIndex)))
+			membership = g.ToMembership(getEndIndex(r.view.Grants.GetRevokedIndex(g.ID), group))
 			isMatch = request.GetIncludeInactive() || membership.RevokedIndex == 0 && g.GetValidity().ExpiresAt > r.summary.Floor
 		}
 		if isMatch && request.GetIncludeInherited() && !r.canListMemberships(caller, g.Subject, g.MemberOf) {
@@ -198,4 +198,9 @@ func (r *Reader) ListMemberships(caller *wire.Caller, request *pb.ListMembership
 		}
 	}
 	return &pb.ListMembershipsResponse{Memberships: result.items, NextPageToken: result.nextToken}, r.finishQuery(r.summary.Index, nil)
+}
+
+// getEndIndex returns the index that ended a membership in group, by its revocation or by the deletion of group, or 0.
+func getEndIndex(revokedIndex uint64, group *pb.Group) uint64 {
+	return min(cmp.Or(revokedIndex, group.DeletedIndex), cmp.Or(group.DeletedIndex, revokedIndex))
 }

@@ -1,10 +1,14 @@
 package queries
 
 import (
+	"iter"
+	"slices"
+
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
-	"polaris.example/grantd/internal/state/auditlog"
 	"polaris.example/grantd/internal/state/entity"
+	"polaris.example/grantd/internal/state/keyspace"
+	"polaris.example/grantd/internal/state/tables"
 )
 
 const (
@@ -13,10 +17,17 @@ const (
 	maxAncestorCount = 1024
 )
 
+func requireMember(member string) *apierror.Error {
+	if member == "" {
+		return apierror.NewInvalid(includeInheritedField, "requires the subject or the group that inherits")
+	}
+	return nil
+}
+
 // listAncestors returns member, a result of JoinGrantee, and then the keys of the groups that it is in at the floor.
 func (r *Reader) listAncestors(member string) ([]string, *apierror.Error) {
-	if member == "" {
-		return nil, apierror.NewInvalid(includeInheritedField, "requires the subject or the group that inherits")
+	if refusal := requireMember(member); refusal != nil {
+		return nil, refusal
 	}
 	r.changedIndex = r.summary.Index
 	snapshot := r.view.Graph.OpenSnapshot(r.summary.GetHorizon(), model.Interval{Earliest: r.summary.Floor, Latest: r.summary.Floor})
@@ -29,27 +40,28 @@ func (r *Reader) listAncestors(member string) ([]string, *apierror.Error) {
 	return grantees, nil
 }
 
-// findAuditedGroups returns the groups of the query's subject. A restricted query sees no change from before its subject joined.
-func (r *Reader) findAuditedGroups(query auditlog.Query) (map[string]auditlog.GroupStart, *apierror.Error) {
-	grantees, refusal := r.listAncestors(query.Subject)
-	if refusal != nil {
-		return nil, refusal
-	}
-	startsByGroup := map[string]auditlog.GroupStart{}
-	for _, grantee := range grantees[1:] {
-		group, _ := model.ParseGroupKey(grantee)
-		var start auditlog.GroupStart
-		if query.IsRestricted {
-			path, isMember := r.view.Groups.FindPathAtFloor(query.Subject, group)
-			if !isMember {
-				continue
+// grantSource implements auditlog.GrantSource.
+type grantSource struct{ view *tables.Snapshot }
+
+func (s grantSource) WalkHeldRecords(grantees []string, after model.ID) iter.Seq2[entity.Grant, uint64] {
+	return func(yield func(entity.Grant, uint64) bool) {
+		listings := keyspace.NewListings(keyspace.ListingBySubject, grantees)
+		for g := range s.view.WalkGrants(s.view.Listings.MergeListings(s.view.Listings.ListSearchedBuckets(true), after, listings...)) {
+			revokedIndex := s.view.Grants.GetRevokedIndex(g.ID)
+			if g.MemberOf != "" {
+				revokedIndex = getEndIndex(revokedIndex, s.view.Groups.GetGroup(g.MemberOf))
 			}
-			start.Time = path.NotBefore
-			for _, id := range path.Memberships {
-				start.Index = max(start.Index, id.GetIndex())
+			if slices.Contains(grantees, g.Subject) && !yield(g, revokedIndex) {
+				return
 			}
 		}
-		startsByGroup[group] = start
 	}
-	return startsByGroup, nil
+}
+
+func (s grantSource) FindFollowedSets(id model.ID) (sets []string, isKnown bool) {
+	g, exists := s.view.Grants.FindRecord(id)
+	if !exists {
+		return nil, false
+	}
+	return listFollowedSets(s.view, g), true
 }

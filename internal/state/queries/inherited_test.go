@@ -201,3 +201,12 @@ func TestAuditTrailHasTheChangesOfTheSubjectsGroups(t *testing.T) {
 	}
 	testutil.RequireEqual(t, "direct events", f.QueryAudit("alice", &pb.QueryAuditRequest{}), "add_member:alice")
 }
+
+func TestMembershipListWithoutAFilterHasAllForAnAuditor(t *testing.T) {
+	f, _, _ := statetest.NewGroupFixture(t)
+	for caller, expectedCount := range map[string]int{"admin": 2, "auditor": 2, "alice": 1} {
+		page, err := f.NewReader().ListMemberships(statetest.NewCaller(caller), &pb.ListMembershipsRequest{})
+		testutil.RequireNoError(t, err)
+		testutil.RequireEqual(t, "membership count for "+caller, len(page.Memberships), expectedCount)
+	}
+}

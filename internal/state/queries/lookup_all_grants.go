@@ -84,6 +84,10 @@ func (l *allGrantsLookup) findAccess(s *index.Snapshot, subject, action string) 
 // describeAccess sets the fields of result that only all_grants has.
 func (p *lookupPage) describeAccess(result *pb.Access) {
 	result.Actions = p.allGrants.actions
+	if g := p.allGrants.grant; len(g.ParentKey) > 0 {
+		described := g.ToProto(0)
+		result.ParentGrantId, result.RequestId = described.ParentGrantId, described.RequestId
+	}
 	if len(result.Path) == 0 {
 		return
 	}

@@ -50,3 +50,38 @@ func resolvePageSize(pageSize uint32) (int, *apierror.Error) {
 	}
 	return cmp.Or(int(pageSize), DefaultPageSize), nil
 }
+
+// optionalPageRequest is the request of a list that returns pages only to a caller that asks for them.
+type optionalPageRequest interface {
+	GetPageSize() uint32
+	GetPageToken() string
+}
+
+// itemOverheadBytes bounds the tag and the length of an element of a repeated field.
+const itemOverheadBytes = 5
+
+// selectPage returns the page of items that request selects. describeItem returns an item's size and its key, by which items is sorted.
+// A request without page_size and page_token may be from a caller that ignores next_page_token, so it gets all items or an error.
+func selectPage[Item any](
+	items []Item, request optionalPageRequest, describeItem func(Item) (key string, byteCount int),
+) (selected []Item, nextToken string, refusal *apierror.Error) {
+	token, pageBytes, lastKey := request.GetPageToken(), 0, ""
+	for _, item := range items {
+		key, byteCount := describeItem(item)
+		if key <= token {
+			continue
+		}
+		pageBytes += byteCount + itemOverheadBytes
+		if pageBytes > maxPageBytes && request.GetPageSize() == 0 && token == "" {
+			return nil, "", apierror.NewForField(apierror.LimitExceeded, "page_size",
+				"is required, because the %d items exceed %d bytes; set it, and follow next_page_token", len(items), maxPageBytes)
+		}
+		if len(selected) > 0 && (pageBytes > maxPageBytes || len(selected) == int(request.GetPageSize())) {
+			return selected, lastKey, nil
+		}
+		selected, lastKey = append(selected, item), key
+	}
+	return selected, "", nil
+}
+
+func describeName(name string) (key string, byteCount int) { return name, len(name) }

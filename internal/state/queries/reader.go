@@ -14,17 +14,18 @@ import (
 // queries authorize their caller, which must already be authenticated, and
 // their errors are *apierror.Error.
 type Reader struct {
-	view    *tables.Snapshot
-	summary *tables.Summary
-	archive auditlog.Archive
+	view      *tables.Snapshot
+	summary   *tables.Summary
+	archive   auditlog.Archive
+	histories *auditlog.InheritanceCache
 	// changedIndex is the highest index that an answer so far depends on; 0 before the first.
 	changedIndex      uint64
 	awaitsFinalExpiry bool
 }
 
 // NewReader returns a Reader that owns snapshot. archive has the audit records that have left the state.
-func NewReader(snapshot *tables.Snapshot, archive auditlog.Archive) *Reader {
-	return &Reader{view: snapshot, summary: snapshot.Summary, archive: snapshot.Meter.WrapArchive(archive)}
+func NewReader(snapshot *tables.Snapshot, archive auditlog.Archive, histories *auditlog.InheritanceCache) *Reader {
+	return &Reader{view: snapshot, summary: snapshot.Summary, archive: snapshot.Meter.WrapArchive(archive), histories: histories}
 }
 
 // RecordCheckIndex passes recorder the writes that build the check index of the reader's state.

@@ -126,11 +126,14 @@ func (r *Reader) checkCursor(cursor Cursor) *apierror.Error {
 
 // appendExpiries includes revoked grants, so the events do not depend on when they are read.
 func (r *Reader) appendExpiries(events []*pb.WatchEvent, cursor, limit Cursor) ([]*pb.WatchEvent, Cursor) {
-	lower, expiryCount := cursor.toExpiryKey(), 0
+	lower, expiryCount, measuredCount, byteCount := cursor.toExpiryKey(), 0, 0, 0
 	cursor.expiryTime, cursor.expiryID = limit.expiryTime, limit.expiryID
 	r.view.Grants.ScanExpiries(lower, limit.toExpiryKey(), func(expiresAt model.Time, id model.ID) bool {
 		expiryCount++
-		if expiryCount > maxExpiryCount {
+		for ; measuredCount < len(events); measuredCount++ {
+			byteCount += events[measuredCount].SizeVT()
+		}
+		if expiryCount > maxExpiryCount || byteCount >= maxPageBytes {
 			cursor.expiryTime, cursor.expiryID = expiresAt, id
 			return false
 		}

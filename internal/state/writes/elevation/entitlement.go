@@ -138,13 +138,14 @@ func defineEntitlement(
 		e.ActionSets.CheckNames("entitlement."+validation.ActionSetsField, created.ActionSets),
 		checkStoredGroups(e, "entitlement.requesters", created.Requesters, previous.GetRequesters()),
 		checkStoredGroups(e, "entitlement.approvers", created.Approvers, previous.GetApprovers()),
+		checkAddedNames(e, created, previous),
 	)
 }
 
 func (o createEntitlementOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
 	e.Change.Resource = o.Entitlement.Resource
 	created, refusal := defineEntitlement(e, entity.Entitlement{ID: e.NewGrantID()}, o.Entitlement)
-	if refusal = cmp.Or(grants.RequireIssuerRole(e.Summary.Access, e.Caller, "create an entitlement"), refusal); refusal != nil {
+	if refusal = cmp.Or(grants.RequireIssuerRole(e, "create an entitlement"), refusal); refusal != nil {
 		return refusal
 	}
 	if refusal := checkOutlastsToken(e, created); refusal != nil {
@@ -191,7 +192,7 @@ func (o revokeEntitlementOperation) ValidateRequest() *apierror.Error {
 // findEntitlementAsIssuer returns an entitlement that the caller may change, and decides whether
 // that is a security event. action completes the error message.
 func findEntitlementAsIssuer(e *execution.Context, reference, action string) (entity.Entitlement, *apierror.Error) {
-	if refusal := grants.RequireIssuerRole(e.Summary.Access, e.Caller, action); refusal != nil {
+	if refusal := grants.RequireIssuerRole(e, action); refusal != nil {
 		return entity.Entitlement{}, refusal
 	}
 	target, exists := e.Summary.FindEntitlement(reference)

@@ -62,6 +62,7 @@ func (o delegateOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
 	}
 	if refusal = cmp.Or(
 		checkParentActive(e, parent), e.ActionSets.CheckNames(validation.ActionSetsField, o.ActionSets), validation.CheckExpandedActions(actions),
+		o.checkActionNames(e, parent),
 		o.checkScope(e, parent, actions[:min(len(actions), model.MaxActions)]), checkGrantee(e, o, tables.MaxDelegatedShapeCount), refusal,
 	); refusal != nil {
 		return refusal
@@ -83,6 +84,20 @@ func (o delegateOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
 	}
 	e.PutQuotas(quotas)
 	storeGrant(e, created)
+	return nil
+}
+
+// checkActionNames accepts an action that parent has other than through "*", even if an action set has the same name.
+func (o delegateOperation) checkActionNames(e *execution.Context, parent entity.Grant) *apierror.Error {
+	for index, action := range o.Actions {
+		single := o.Actions[index : index+1]
+		if entity.ContainsSorted(parent.Actions, action) || e.ActionSets.FindMissingAction(nil, parent.ActionSets, single) < 0 {
+			continue
+		}
+		if refusal := e.CheckActionsAreNoSets("actions", single); refusal != nil {
+			return refusal
+		}
+	}
 	return nil
 }
 

@@ -88,7 +88,7 @@ func storeGrant(e *execution.Context, created entity.Grant) {
 	e.AddRecord(created)
 }
 
-// checkGrantee refuses a suspended subject, a group that does not exist, and a grantee with too many shapes.
+// checkGrantee refuses a subject that is suspended or spells a group, a group that does not exist, and a grantee with too many shapes.
 func checkGrantee(e *execution.Context, request grantRequest, maxShapeCount int) *apierror.Error {
 	if request.GetGroup() != "" {
 		if _, refusal := e.Groups.FindLiveGroup(validation.GroupField, request.GetGroup()); refusal != nil {
@@ -100,7 +100,8 @@ func checkGrantee(e *execution.Context, request grantRequest, maxShapeCount int)
 	}
 	grantee := entity.JoinGrantee(request.GetSubject(), request.GetGroup())
 	pattern := e.ParsePattern(request.GetResource())
-	return cmp.Or(e.Grants.CheckShape(grantee, pattern, maxShapeCount), e.Grants.CheckIssuerShape(e.Caller, grantee, pattern))
+	return cmp.Or(e.CheckSubjectIsNoGroup("subject", request.GetSubject(), "group (--group)"),
+		e.Grants.CheckShape(grantee, pattern, maxShapeCount), e.Grants.CheckIssuerShape(e.Caller, grantee, pattern))
 }
 
 type grantOperation struct{ *pb.GrantRequest }
@@ -120,9 +121,10 @@ func (o grantOperation) FindFormat2Feature() string { return findGrantFeature(o)
 
 func (o grantOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
 	if refusal := cmp.Or(
-		RequireIssuerRole(e.Summary.Access, e.Caller, "issue a root grant"),
+		RequireIssuerRole(e, "issue a root grant"),
 		checkGrantee(e, o, tables.MaxIssuedShapeCount),
 		e.ActionSets.CheckNames(validation.ActionSetsField, o.ActionSets),
+		e.CheckActionsAreNoSets("actions", o.Actions),
 	); refusal != nil {
 		return PreferAlreadyImported(e, o, refusal)
 	}

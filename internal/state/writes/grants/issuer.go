@@ -9,6 +9,7 @@ import (
 	"polaris.example/grantd/internal/state/access"
 	"polaris.example/grantd/internal/state/entity"
 	"polaris.example/grantd/internal/state/execution"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -33,12 +34,12 @@ func AuthorizeIssuer(policy *access.Policy, caller *wire.Caller, pattern model.P
 	}
 }
 
-// RequireIssuerRole refuses a caller that is neither an admin nor an issuer of any scope. The message is that of format 1.
-func RequireIssuerRole(policy *access.Policy, caller *wire.Caller, action string) *apierror.Error {
-	if policy.HasRole(caller, access.RoleIssuer) {
-		return nil
+// RequireIssuerRole refuses a caller that is neither an admin nor an issuer of any scope.
+func RequireIssuerRole(e *execution.Context, action string) *apierror.Error {
+	if !e.Summary.Access.HasRole(e.Caller, access.RoleIssuer) && !e.HasRule(migration.RefusalNamesIssuerRole) {
+		return e.Summary.Access.RequireRole(e.Caller, access.RoleAdmin, action)
 	}
-	return policy.RequireRole(caller, access.RoleAdmin, action)
+	return e.Summary.Access.RequireRole(e.Caller, access.RoleIssuer, action)
 }
 
 // authorizeEnd accepts a caller that may issue access to pattern until ExpiresAt. An issuer's max_ttl counts

@@ -51,6 +51,7 @@ func (o addMemberOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
 		return grants.PreferAlreadyImported(e, grants.ImportedMembership(o), refusal)
 	}
 	period, refusal := entity.ResolveValidity(o, entity.Validity{NotBefore: e.Summary.Floor}, e.Summary.Floor)
+	refusal = cmp.Or(refusal, e.CheckSubjectIsNoGroup("subject", o.Subject, "member_group (--member-group)"))
 	if refusal = cmp.Or(refusal, CheckMember(e, o.AddMemberRequest)); refusal != nil {
 		return grants.PreferAlreadyImported(e, grants.ImportedMembership(o), refusal)
 	}

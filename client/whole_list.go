@@ -1,0 +1,38 @@
+package client
+
+import (
+	"context"
+	"math"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+)
+
+// readWholeList returns the page that request selects. Without page_size and page_token, it returns all pages as one response.
+func readWholeList[Response any, Page interface {
+	*Response
+	proto.Message
+	GetNextPageToken() string
+}](ctx context.Context, c *Client, method string, request proto.Message) (Page, error) {
+	reflected := request.ProtoReflect().New()
+	proto.Merge(reflected.Interface(), request)
+	sizeField, tokenField := reflected.Descriptor().Fields().ByName("page_size"), reflected.Descriptor().Fields().ByName("page_token")
+	if reflected.Has(sizeField) || reflected.Has(tokenField) {
+		return callEachOnce[Response](ctx, c, method, request)
+	}
+	reflected.Set(sizeField, protoreflect.ValueOfUint32(math.MaxInt32))
+	whole := Page(new(Response))
+	for {
+		page, err := callEachOnce[Response](ctx, c, method, proto.Clone(reflected.Interface()))
+		if err != nil {
+			return nil, err
+		}
+		proto.Merge(whole, Page(page))
+		token := Page(page).GetNextPageToken()
+		if token == "" {
+			whole.ProtoReflect().Clear(whole.ProtoReflect().Descriptor().Fields().ByName("next_page_token"))
+			return whole, nil
+		}
+		reflected.Set(tokenField, protoreflect.ValueOfString(token))
+	}
+}
