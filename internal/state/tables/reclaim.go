@@ -26,8 +26,9 @@ type reclaimer struct {
 	// Likewise for expiries and audit records.
 	deletedExpiriesEnd model.Time
 	audit              auditlog.Trimmer
-	// nextQuotaSubject is where the search for empty quotas continues.
+	// The search for empty quotas continues from nextQuotaSubject at the floor nextQuotaSweep, also while revocations wait for review.
 	nextQuotaSubject string
+	nextQuotaSweep   model.Time
 	// cursor is the next listing key of a partly processed bucket, or nil.
 	cursor []byte
 }
@@ -53,9 +54,14 @@ func (r *reclaimer) advanceSweep(t sweeper, budget int) {
 		r.deleteAuditRecords(t, true)
 	}
 	reclaimable := keyspace.GetLastEndedBucket(model.GetReclaimTime(floor))
-	if !r.deleteGrants(t, reclaimable, budget) && !t.reviewSubjectRevocation(reclaimable) {
+	if r.deleteGrants(t, reclaimable, budget) {
+		return
+	}
+	if floor >= r.nextQuotaSweep {
+		r.nextQuotaSubject, r.nextQuotaSweep = t.deleteEmptyQuotas(r.nextQuotaSubject, budget), floor.Add(SweepPeriod)
+	}
+	if !t.reviewSubjectRevocation(reclaimable) {
 		t.deleteImportKeys()
-		r.nextQuotaSubject = t.deleteEmptyQuotas(r.nextQuotaSubject, budget)
 		r.nextSweep = floor.Add(SweepPeriod)
 	}
 }
