@@ -20,6 +20,7 @@ import (
 	"polaris.example/grantd/internal/protocol/recovery"
 	"polaris.example/grantd/internal/protocol/synclease"
 	"polaris.example/grantd/internal/state"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/storage"
 	"polaris.example/grantd/internal/wire"
@@ -231,7 +232,7 @@ func (n *Node) ObservePoll(poll clock.Poll) {
 
 // Receive handles a message from the authenticated node from.
 func (n *Node) Receive(from string, envelope *wire.Envelope) {
-	if !n.admitFormat(from, tables.DecodeFormat(envelope.SupportedFormat)) {
+	if !n.admitFormat(from, migration.DecodeFormat(envelope.SupportedFormat)) {
 		return
 	}
 	peer := n.peers.GetPeer(from)
@@ -264,7 +265,7 @@ func (n *Node) Receive(from string, envelope *wire.Envelope) {
 }
 
 func (n *Node) queueEnvelope(node string, envelope *wire.Envelope) {
-	envelope.SupportedFormat, envelope.ResourcesLow = uint32(tables.LatestFormat), n.resourcesLow
+	envelope.SupportedFormat, envelope.ResourcesLow = uint32(migration.LatestFormat), n.resourcesLow
 	if node != n.config.Node {
 		n.links.attachHeader(node, envelope)
 	}

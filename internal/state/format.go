@@ -4,6 +4,7 @@ import (
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/model/writekind"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/tables"
 )
 
@@ -33,26 +34,26 @@ type format5Operation interface {
 
 // findUnavailableFeature names a feature of write that the cluster format lacks, and the format
 // that adds it. The name is empty if there is none.
-func findUnavailableFeature(s *tables.Summary, write *pb.Write) (feature string, required tables.Format) {
+func findUnavailableFeature(s *tables.Summary, write *pb.Write) (feature string, required migration.Format) {
 	current := s.GetClusterFormat()
-	if current == tables.LatestFormat {
+	if current == migration.LatestFormat {
 		return "", current
 	}
-	if kind := writekind.GetKind(write); current < tables.Format(kind.MinFormat) {
-		return kind.Name, tables.Format(kind.MinFormat)
+	if kind := writekind.GetKind(write); current < migration.Format(kind.MinFormat) {
+		return kind.Name, migration.Format(kind.MinFormat)
 	}
 	op := newOperation(write)
 	if op, hasFeatures := op.(format5Operation); hasFeatures && op.FindFormat5Feature() != "" {
-		return op.FindFormat5Feature(), tables.Format5
+		return op.FindFormat5Feature(), migration.Format5
 	}
-	if op, hasFeatures := op.(format4Operation); hasFeatures && current < tables.Format4 && op.FindFormat4Feature() != "" {
-		return op.FindFormat4Feature(), tables.Format4
+	if op, hasFeatures := op.(format4Operation); hasFeatures && current < migration.Format4 && op.FindFormat4Feature() != "" {
+		return op.FindFormat4Feature(), migration.Format4
 	}
-	if op, hasFeatures := op.(format3Operation); hasFeatures && current < tables.Format3 && op.FindFormat3Feature() != "" {
-		return op.FindFormat3Feature(), tables.Format3
+	if op, hasFeatures := op.(format3Operation); hasFeatures && current < migration.Format3 && op.FindFormat3Feature() != "" {
+		return op.FindFormat3Feature(), migration.Format3
 	}
-	if op, hasFeatures := op.(format2Operation); hasFeatures && current < tables.Format2 {
-		return op.FindFormat2Feature(), tables.Format2
+	if op, hasFeatures := op.(format2Operation); hasFeatures && current < migration.Format2 {
+		return op.FindFormat2Feature(), migration.Format2
 	}
 	return "", current
 }
@@ -60,14 +61,14 @@ func findUnavailableFeature(s *tables.Summary, write *pb.Write) (feature string,
 // CheckFormat refuses a valid write that needs a later cluster format. It must also precede the
 // proposal: a replica of an earlier release would ignore the fields that it does not know.
 func CheckFormat(s *tables.Summary, write *pb.Write) *apierror.Error {
-	return checkProposedFormat(s, write, tables.LatestFormat)
+	return checkProposedFormat(s, write, migration.LatestFormat)
 }
 
 // checkProposedFormat is CheckFormat for a write that a replica of ProposalFormat validated.
 // A value has no meaning that is newer than that replica, so it needs no later format.
-func checkProposedFormat(s *tables.Summary, write *pb.Write, proposalFormat tables.Format) *apierror.Error {
+func checkProposedFormat(s *tables.Summary, write *pb.Write, proposalFormat migration.Format) *apierror.Error {
 	feature, required := findUnavailableFeature(s, write)
-	if feature == "" || max(proposalFormat, tables.Format(writekind.GetKind(write).MinFormat)) < required {
+	if feature == "" || max(proposalFormat, migration.Format(writekind.GetKind(write).MinFormat)) < required {
 		return nil
 	}
 	return apierror.New(apierror.FailedPrecondition, "%s needs cluster format %d; upgrade every node first", feature, required)

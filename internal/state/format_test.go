@@ -10,8 +10,8 @@ import (
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/state"
 	"polaris.example/grantd/internal/state/keyspace"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/statetest"
-	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/storage/memorykv"
 	"polaris.example/grantd/internal/wire"
 )
@@ -48,7 +48,7 @@ func TestUpgradeWidensNothing(t *testing.T) {
 	}
 	testutil.RequireEqual(t, "outcome count", f.CountKeys(keyspace.PrefixOutcome), outcomeCount)
 
-	f.ApplyEntry(&wire.LogEntry{ClusterFormat: uint32(tables.Format2)})
+	f.ApplyEntry(&wire.LogEntry{ClusterFormat: uint32(migration.Format2)})
 	applyFromFirstRelease(f.ParseWrite(grantFormat, "bob"))
 	f.RunWrite("carol", `request_access {entitlement: "old" justification: "test"}`)
 	f.ExpectWrite("admin", f.NewUpdate(oldEntitlement, func(updated *pb.Entitlement) { updated.Description = "edited" }), statetest.Succeeded)

@@ -12,6 +12,7 @@ import (
 	"polaris.example/grantd/internal/state/feed"
 	"polaris.example/grantd/internal/state/index"
 	"polaris.example/grantd/internal/state/kv"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/queries"
 	"polaris.example/grantd/internal/state/tables"
 )
@@ -134,6 +135,6 @@ func (m *Machine) NewReader() (*queries.Reader, error) {
 }
 
 // GetClusterFormat returns the format of the last applied state.
-func (m *Machine) GetClusterFormat() tables.Format { return m.GetSummary().GetClusterFormat() }
+func (m *Machine) GetClusterFormat() migration.Format { return m.GetSummary().GetClusterFormat() }
 
 const defaultReclaimBudget = 256

@@ -14,8 +14,8 @@ import (
 	"polaris.example/grantd/internal/model/writekind"
 	"polaris.example/grantd/internal/state"
 	"polaris.example/grantd/internal/state/idempotency"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/statetest"
-	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -151,12 +151,12 @@ func TestInvalidClockRecordDoesNotMoveTheFloor(t *testing.T) {
 }
 
 func TestDataLossClosesEveryRetryWindow(t *testing.T) {
-	for _, format := range []tables.Format{tables.Format3, tables.LatestFormat} {
+	for _, format := range []migration.Format{migration.Format3, migration.LatestFormat} {
 		verifyDataLossClosesRetryWindows(t, format)
 	}
 }
 
-func verifyDataLossClosesRetryWindows(t *testing.T, format tables.Format) {
+func verifyDataLossClosesRetryWindows(t *testing.T, format migration.Format) {
 	f := statetest.NewFormat1Fixture(t)
 	f.ApplyEntry(&wire.LogEntry{ClusterFormat: uint32(format)})
 	surviving := f.NewGrant("alice", time.Hour)
@@ -182,7 +182,7 @@ func verifyDataLossClosesRetryWindows(t *testing.T, format tables.Format) {
 	f.AdvanceTime(2 * statetest.IntervalWidth)
 	f.ExpectWrite("admin", reminted, statetest.Succeeded)
 	revocation := f.NewRevokeSubject("y")
-	if format >= tables.Format4 {
+	if format >= migration.Format4 {
 		f.ExpectWrite("admin", revocation, apierror.RetryWindowClosed)
 		revocation.GetRevokeSubject().OperationId = f.NewIDAt(model.NewTime(minTime))
 	}

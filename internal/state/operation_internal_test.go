@@ -4,8 +4,8 @@ import (
 	"testing"
 
 	"polaris.example/grantd/internal/model/writekind"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/removals"
-	"polaris.example/grantd/internal/state/tables"
 )
 
 func TestEveryDeclaredWriteHasAnOperation(t *testing.T) {
@@ -18,8 +18,8 @@ func TestEveryDeclaredWriteHasAnOperation(t *testing.T) {
 		if _, isDescriber := op.(removals.Describer); writekind.IsRevocation(write) && !isDescriber {
 			t.Errorf("the revocation %s has no DescribeRemoval", kind.Name)
 		}
-		if tables.Format(kind.MinFormat) > tables.LatestFormat {
-			t.Errorf("%s has min_format %d, expected at most %d", kind.Name, kind.MinFormat, tables.LatestFormat)
+		if migration.Format(kind.MinFormat) > migration.LatestFormat {
+			t.Errorf("%s has min_format %d, expected at most %d", kind.Name, kind.MinFormat, migration.LatestFormat)
 		}
 	}
 }

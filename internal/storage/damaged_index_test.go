@@ -12,7 +12,7 @@ import (
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/writekind"
 	"polaris.example/grantd/internal/state"
-	"polaris.example/grantd/internal/state/tables"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/storage"
 	"polaris.example/grantd/internal/storage/memorykv"
 	"polaris.example/grantd/internal/wire"
@@ -32,7 +32,7 @@ type indexFixture struct {
 func newIndexFixture(t *testing.T, volume *memorykv.Volume) *indexFixture {
 	f := &indexFixture{T: t, random: rand.New(rand.NewPCG(1, 0)), now: time.Unix(1_800_000_000, 0)}
 	f.generator, f.disk = groupload.NewGenerator(f.random, indexSubjects, indexSubjects), openDisk(t, volume, storage.Options{})
-	formatChange := storage.EncodeEntryData(&wire.LogEntry{ClusterFormat: uint32(tables.Format2)})
+	formatChange := storage.EncodeEntryData(&wire.LogEntry{ClusterFormat: uint32(migration.Format2)})
 	commitEntries(t, f.disk, newFoundingEntry(), newEntry(2, 1, formatChange))
 	f.commitWrites(100)
 	return f

@@ -24,7 +24,7 @@ import (
 
 	"polaris.example/grantd/internal/state"
 	"polaris.example/grantd/internal/state/kv"
-	"polaris.example/grantd/internal/state/tables"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -196,7 +196,7 @@ func (d *Disk) commitLog(batch kv.Batch, metadata Metadata, logEnd position, syn
 		SetSyncCount(&metadata.Token, syncCount)
 	}
 	stored := encodeMetadata(metadata)
-	if tables.Format(d.formatVersion.Load()) >= tables.Format4 {
+	if migration.Format(d.formatVersion.Load()) >= migration.Format4 {
 		stored.LogEnd = logEnd.toProto()
 	}
 	putMessage(batch, metadataKey, stored)

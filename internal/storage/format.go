@@ -11,13 +11,13 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"polaris.example/grantd/internal/state/kv"
-	"polaris.example/grantd/internal/state/tables"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/wire"
 )
 
 // FormatVersion is the newest version of the log store, the state store and transfers.
 // Each of them carries the cluster format of its contents.
-const FormatVersion = uint32(tables.LatestFormat)
+const FormatVersion = uint32(migration.LatestFormat)
 
 func checkFormatVersion(source string, version uint32) error {
 	if version == 0 || version > FormatVersion {

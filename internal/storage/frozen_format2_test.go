@@ -12,7 +12,7 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/base/testutil"
-	"polaris.example/grantd/internal/state/tables"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/storage"
 	"polaris.example/grantd/internal/wire"
 )
@@ -32,7 +32,7 @@ func newFrozenRetirement() *pb.Write {
 }
 
 // raiseFrozenFormat commits and applies the entry that raises the cluster format.
-func raiseFrozenFormat(t *testing.T, disk *storage.Disk, format tables.Format) {
+func raiseFrozenFormat(t *testing.T, disk *storage.Disk, format migration.Format) {
 	metadata := disk.GetMetadata()
 	metadata.Commit++
 	raise := newEntry(metadata.Commit, 1, storage.EncodeEntryData(&wire.LogEntry{ClusterFormat: uint32(format)}))
@@ -44,7 +44,7 @@ func raiseFrozenFormat(t *testing.T, disk *storage.Disk, format tables.Format) {
 
 // writeFormat2History raises the cluster format to 2, and runs the writes that need it.
 func writeFormat2History(t *testing.T, disk *storage.Disk) {
-	raiseFrozenFormat(t, disk, tables.Format2)
+	raiseFrozenFormat(t, disk, migration.Format2)
 	writeFrozenGroups(t, disk)
 	writeFrozenWorkflow(t, disk)
 	writeFrozenQuota(t, disk)

@@ -3,7 +3,7 @@ package storage_test
 import (
 	"testing"
 
-	"polaris.example/grantd/internal/state/tables"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/storage"
 )
 
@@ -15,7 +15,7 @@ const (
 
 // writeFormat3History raises the cluster format to 3, and runs the writes that need it.
 func writeFormat3History(t *testing.T, disk *storage.Disk) {
-	raiseFrozenFormat(t, disk, tables.Format3)
+	raiseFrozenFormat(t, disk, migration.Format3)
 	writeFrozenDirectory(t, disk)
 	writeFrozenAuthor(t, disk)
 }

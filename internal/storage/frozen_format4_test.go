@@ -16,7 +16,7 @@ import (
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/state/kv"
-	"polaris.example/grantd/internal/state/tables"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/storage"
 	"polaris.example/grantd/internal/storage/pebblekv"
 	"polaris.example/grantd/internal/wire"
@@ -40,7 +40,7 @@ var (
 
 // writeFormat4History raises the cluster format to 4, and runs the writes that need it.
 func writeFormat4History(t *testing.T, disk *storage.Disk) {
-	raiseFrozenFormat(t, disk, tables.Format4)
+	raiseFrozenFormat(t, disk, migration.Format4)
 	writeFrozenCredentials(t, disk)
 	writeFrozenImports(t, disk)
 	writeFrozenDelegations(t, disk)
@@ -252,7 +252,7 @@ func writeFrozenBatchWithoutAClock(t *testing.T, disk *storage.Disk) {
 	revocationID := newFrozenOperationID(4502)
 	revocation := parseFrozenWrite(t, `revoke_subject {operation_id: %q subject: "batched"}`, revocationID)
 	results := applyFrozenEntry(t, disk, newEntry(disk.GetMetadata().Commit+1, 1, encodeLogEntry(&wire.LogEntry{Proposals: []*wire.Proposal{{
-		Caller: caller, Format: uint32(tables.Format4), Writes: []*pb.Write{newFrozenGrant(4501, "batched"), revocation},
+		Caller: caller, Format: uint32(migration.Format4), Writes: []*pb.Write{newFrozenGrant(4501, "batched"), revocation},
 		OrderConstraints: []*wire.OrderConstraint{{LaterOperationId: revocationID}},
 	}}})))
 	testutil.RequireEqual(t, "reason of the revocation", results[1].GetError().GetReason(), "")

@@ -14,7 +14,7 @@ import (
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/model"
-	"polaris.example/grantd/internal/state/tables"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/storage"
 	"polaris.example/grantd/internal/storage/pebblekv"
 	"polaris.example/grantd/internal/wire"
@@ -53,7 +53,7 @@ func newFrozenEntry(index uint64, caller string, write *pb.Write) *raftpb.Entry 
 			LatestUnixNanos:   now,
 			Evidence:          []*wire.Evidence{{Observation: &wire.Observation{}}},
 		},
-		Proposals: []*wire.Proposal{{Caller: newFrozenCaller(caller), Writes: []*pb.Write{write}, Format: uint32(tables.LatestFormat)}},
+		Proposals: []*wire.Proposal{{Caller: newFrozenCaller(caller), Writes: []*pb.Write{write}, Format: uint32(migration.LatestFormat)}},
 	}))
 }
 
@@ -110,7 +110,7 @@ func writeFixture(t *testing.T, directory string) {
 	writeFormat2History(t, disk)
 	writeFormat3History(t, disk)
 	writeFormat4History(t, disk)
-	raiseFrozenFormat(t, disk, tables.Format5)
+	raiseFrozenFormat(t, disk, migration.Format5)
 	testutil.RequireNoError(t, disk.Compact(math.MaxUint64))
 
 	// The tail has a committed entry and one that is not.

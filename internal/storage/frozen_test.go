@@ -12,7 +12,7 @@ import (
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/state/access"
 	"polaris.example/grantd/internal/state/audit"
-	"polaris.example/grantd/internal/state/tables"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/storage"
 	"polaris.example/grantd/internal/storage/pebblekv"
 	"polaris.example/grantd/internal/wire"
@@ -37,23 +37,23 @@ type frozenFormat struct {
 	verifyAdditions                   func(*testing.T, *storage.Disk)
 }
 
-var frozenFormats = map[tables.Format]frozenFormat{
-	tables.Format1: {},
-	tables.Format2: {addedEntryCount: format2EntryCount, addedRecordCount: format2RecordCount, verifyAdditions: verifyFormat2State},
-	tables.Format3: {addedEntryCount: format3EntryCount, addedRecordCount: format3RecordCount, verifyAdditions: verifyFormat3State},
-	tables.Format4: {addedEntryCount: format4EntryCount, addedRecordCount: format4RecordCount, verifyAdditions: verifyFormat4State},
-	tables.Format5: {addedEntryCount: format4EntryCount + 1, addedRecordCount: format4RecordCount, verifyAdditions: verifyFormat4State},
+var frozenFormats = map[migration.Format]frozenFormat{
+	migration.Format1: {},
+	migration.Format2: {addedEntryCount: format2EntryCount, addedRecordCount: format2RecordCount, verifyAdditions: verifyFormat2State},
+	migration.Format3: {addedEntryCount: format3EntryCount, addedRecordCount: format3RecordCount, verifyAdditions: verifyFormat3State},
+	migration.Format4: {addedEntryCount: format4EntryCount, addedRecordCount: format4RecordCount, verifyAdditions: verifyFormat4State},
+	migration.Format5: {addedEntryCount: format4EntryCount + 1, addedRecordCount: format4RecordCount, verifyAdditions: verifyFormat4State},
 }
 
 // TestFrozenFixturesStayReadable must pass with every later version. If it fails,
 // fix the program or add a migration: the fixtures stand for the disks of users.
 func TestFrozenFixturesStayReadable(t *testing.T) {
-	for format := tables.Format1; format <= tables.LatestFormat; format++ {
+	for format := migration.Format1; format <= migration.LatestFormat; format++ {
 		name := fmt.Sprint("format-", format)
 		t.Run(name, func(t *testing.T) {
 			directory := t.TempDir()
 			err := os.CopyFS(directory, os.DirFS("testdata/"+name))
-			if errors.Is(err, fs.ErrNotExist) && format == tables.LatestFormat {
+			if errors.Is(err, fs.ErrNotExist) && format == migration.LatestFormat {
 				t.Skip("the newest format is not frozen yet")
 			}
 			testutil.RequireNoError(t, err)
@@ -65,10 +65,10 @@ func TestFrozenFixturesStayReadable(t *testing.T) {
 func TestGeneratedFixtureIsReadable(t *testing.T) {
 	directory := t.TempDir()
 	writeFixture(t, directory)
-	verifyFixture(t, directory, tables.LatestFormat)
+	verifyFixture(t, directory, migration.LatestFormat)
 }
 
-func verifyFixture(t *testing.T, directory string, format tables.Format) {
+func verifyFixture(t *testing.T, directory string, format migration.Format) {
 	expected := frozenFormats[format]
 	appliedIndex := 18 + expected.addedEntryCount
 	volume, err := pebblekv.OpenVolume(directory, pebblekv.Options{})

@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"polaris.example/grantd/internal/state/kv"
-	"polaris.example/grantd/internal/state/tables"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -83,7 +83,7 @@ func (o diskOpener) createStores(condition wire.DiskCondition, retainOlderStores
 		return err
 	}
 	batch := store.NewBatch()
-	o.putManifest(batch, o.newManifest(stateName, tables.Format1, retainOlderStores))
+	o.putManifest(batch, o.newManifest(stateName, migration.Format1, retainOlderStores))
 	putMessage(batch, metadataKey, encodeMetadata(Metadata{Condition: condition}))
 	putMessage(batch, baseKey, position{}.toProto())
 	return errors.Join(batch.Commit(true), store.Close())

@@ -8,7 +8,7 @@ import (
 
 	"polaris.example/grantd/internal/state"
 	"polaris.example/grantd/internal/state/kv"
-	"polaris.example/grantd/internal/state/tables"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/storage/digestkv"
 	"polaris.example/grantd/internal/wire"
 )
@@ -25,7 +25,7 @@ func (d *storeDirectory) newStoreName(prefix string) string {
 	return fmt.Sprintf("%s%08d", prefix, d.lastGeneration.Add(1))
 }
 
-func (d *storeDirectory) newManifest(stateName string, format tables.Format, retainOlderStores bool) *wire.DiskManifest {
+func (d *storeDirectory) newManifest(stateName string, format migration.Format, retainOlderStores bool) *wire.DiskManifest {
 	return &wire.DiskManifest{
 		FormatVersion: uint32(format), ClusterId: d.options.Identity.ClusterID, Node: d.options.Identity.Node,
 		StateStore: stateName, RetainOlderStores: retainOlderStores,

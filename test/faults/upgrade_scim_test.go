@@ -23,7 +23,7 @@ import (
 	"polaris.example/grantd/internal/integration/scim"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/ops/deployment"
-	"polaris.example/grantd/internal/state/tables"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/test/harness"
 )
 
@@ -130,7 +130,7 @@ func TestMixedVersionsOffboardThroughSCIM(t *testing.T) {
 		s.requireSameAuditChain()
 
 		s.restartWithExecutable(harness.GetExecutable(t), voters[2:]...)
-		s.requireClusterFormat(tables.LatestFormat, voters...)
+		s.requireClusterFormat(migration.LatestFormat, voters...)
 		p.requirePatch(http.StatusOK, users["renamed"], "replace", "userName", `"renamed3"`)
 		p.requireAccess(true, "renamed3")
 		p.requireAccess(false, "deactivated", "deleted", "removed", "renamed2")

@@ -21,7 +21,6 @@ import (
 	"polaris.example/grantd/internal/dev/devcluster"
 	"polaris.example/grantd/internal/ops/deployment"
 	"polaris.example/grantd/internal/state/migration"
-	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/test/harness"
 )
 
@@ -83,7 +82,7 @@ func (s *scenario) restartWithExecutable(path string, nodes ...string) {
 	s.requireResumed(previousIDs, s.cluster.ListNodeNames()...)
 }
 
-func (s *scenario) requireClusterFormat(expected tables.Format, nodes ...string) {
+func (s *scenario) requireClusterFormat(expected migration.Format, nodes ...string) {
 	s.t.Helper()
 	for _, node := range nodes {
 		s.waitForStatus(node, fmt.Sprint("cluster format ", expected), func(status *pb.GetStatusResponse) bool {
@@ -99,7 +98,7 @@ func (s *scenario) requireRollbackRefused(node string) {
 	s.inject("stop %s", node)
 	configPath := filepath.Join(s.cluster.Directory, "nodes", node, "config.json")
 	output, err := exec.CommandContext(harness.NewContext(s.t), *previousExecutable, "serve", "--config", configPath).CombinedOutput()
-	if expected := fmt.Sprint("format version ", tables.LatestFormat); err == nil || !bytes.Contains(output, []byte(expected)) {
+	if expected := fmt.Sprint("format version ", migration.LatestFormat); err == nil || !bytes.Contains(output, []byte(expected)) {
 		s.t.Fatalf("the previous release ended with %v, expected an error that contains %q:\n%s", err, expected, output)
 	}
 	s.inject("start %s", node)
@@ -122,7 +121,7 @@ func TestRollingUpgradeAndRollbackFailNoCheck(t *testing.T) {
 		// A voter is last, so the format rises while that voter catches up.
 		s.restartWithExecutable(harness.GetExecutable(t), checkReplica)
 		s.restartWithExecutable(harness.GetExecutable(t), voters...)
-		s.requireClusterFormat(tables.LatestFormat, s.cluster.ListNodeNames()...)
+		s.requireClusterFormat(migration.LatestFormat, s.cluster.ListNodeNames()...)
 		s.requireRollbackRefused("c1")
 		s.requireService(s.cluster.ListNodeNames()...)
 		s.requireSameAuditChain()

@@ -28,7 +28,7 @@ import (
 	"polaris.example/grantd/internal/dev/history"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/protocol"
-	"polaris.example/grantd/internal/state/tables"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -63,7 +63,7 @@ type Options struct {
 	// VMClockNodes has the nodes that have that device even without HasVMClock.
 	VMClockNodes []string
 	// MaxFormat, if set, is the newest cluster format that each node announces, as during an upgrade.
-	MaxFormat tables.Format
+	MaxFormat migration.Format
 	// FirstSyncLeaseIndex turns sync leases off at each voter that has not applied that index, for a rule whose absence they would mask.
 	FirstSyncLeaseIndex uint64
 	// Trace receives the replicas' logs and the faults; nil discards them.

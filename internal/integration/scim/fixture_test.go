@@ -22,7 +22,7 @@ import (
 	"polaris.example/grantd/internal/model/writekind"
 	"polaris.example/grantd/internal/state"
 	"polaris.example/grantd/internal/state/kv"
-	"polaris.example/grantd/internal/state/tables"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/storage/memorykv"
 	"polaris.example/grantd/internal/wire"
 )
@@ -58,7 +58,7 @@ func newCaller(subject string) *wire.Caller {
 	return &wire.Caller{Subject: subject, NotAfterUnixNanos: math.MaxInt64}
 }
 
-func newEmptyFixture(t *testing.T, format tables.Format, optionSetters ...func(*Options)) *fixture {
+func newEmptyFixture(t *testing.T, format migration.Format, optionSetters ...func(*Options)) *fixture {
 	store, err := memorykv.NewVolume().Open("state", kv.ProfileState)
 	testutil.RequireNoError(t, err)
 	f := &fixture{T: t}
@@ -80,11 +80,11 @@ func newEmptyFixture(t *testing.T, format tables.Format, optionSetters ...func(*
 	return f
 }
 
-func newFixture(t *testing.T) *fixture { return newProvisionedFixture(t, tables.LatestFormat) }
+func newFixture(t *testing.T) *fixture { return newProvisionedFixture(t, migration.LatestFormat) }
 
-func newFormat3Fixture(t *testing.T) *fixture { return newProvisionedFixture(t, tables.Format3) }
+func newFormat3Fixture(t *testing.T) *fixture { return newProvisionedFixture(t, migration.Format3) }
 
-func newProvisionedFixture(t *testing.T, format tables.Format) *fixture {
+func newProvisionedFixture(t *testing.T, format migration.Format) *fixture {
 	f := newEmptyFixture(t, format)
 	f.aliceID = f.createResource("Users", `{"userName": "alice", "externalId": "x-alice"}`)
 	f.sreID = f.createResource("Groups", `{"displayName": "sre", "members": [{"value": %q}]}`, f.aliceID)
@@ -93,7 +93,7 @@ func newProvisionedFixture(t *testing.T, format tables.Format) *fixture {
 
 // newFormat2Fixture has the writes with which version 0.2.0 provisioned the same SCIM directory.
 func newFormat2Fixture(t *testing.T) *fixture {
-	f := newEmptyFixture(t, tables.Format2)
+	f := newEmptyFixture(t, migration.Format2)
 	f.aliceID, f.sreID = "u1", "g1"
 	f.runWrite(Subject, `put_directory_entry {entry {kind: USER entry_id: "u1" name: "alice" external_id: "x-alice"
 		target: "user:alice" active: true}}`)
@@ -123,7 +123,7 @@ func (f *fixture) finishSetup() *fixture {
 }
 
 func (f *fixture) raiseFormat() {
-	f.applyEntry(&wire.LogEntry{ClusterFormat: uint32(tables.LatestFormat)})
+	f.applyEntry(&wire.LogEntry{ClusterFormat: uint32(migration.LatestFormat)})
 }
 
 func (f *fixture) applyEntry(data *wire.LogEntry) state.Applied {
@@ -149,14 +149,14 @@ func omitFormat4Fields(write *pb.Write) {
 // applyWrites validates writes as a replica does, and applies them in one entry.
 func (f *fixture) applyWrites(subject string, writes ...*pb.Write) ([]*pb.WriteResult, error) {
 	for _, write := range writes {
-		if f.machine.GetClusterFormat() == tables.Format3 {
+		if f.machine.GetClusterFormat() == migration.Format3 {
 			omitFormat4Fields(write)
 		}
 		if failure := state.ValidateWrite(write); failure != nil {
 			return nil, failure
 		}
 	}
-	proposal := &wire.Proposal{Caller: newCaller(subject), Writes: writes, Format: uint32(tables.LatestFormat)}
+	proposal := &wire.Proposal{Caller: newCaller(subject), Writes: writes, Format: uint32(migration.LatestFormat)}
 	return f.applyEntry(&wire.LogEntry{Proposals: []*wire.Proposal{proposal}}).Results[0].Writes, nil
 }
 

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"polaris.example/grantd/internal/base/testutil"
-	"polaris.example/grantd/internal/state/tables"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -48,7 +48,7 @@ func countRolesAfterFirstProvisioning(f *fixture) int {
 }
 
 func TestFirstSynchronizationTakesNoEarlierSuspensionForAFormerUser(t *testing.T) {
-	testutil.RequireEqual(t, "role count", countRolesAfterFirstProvisioning(newEmptyFixture(t, tables.Format3)), 1)
+	testutil.RequireEqual(t, "role count", countRolesAfterFirstProvisioning(newEmptyFixture(t, migration.Format3)), 1)
 }
 
 func TestSuspensionFromFormat3FollowsItsPersonOutOfAReusedEntry(t *testing.T) {
@@ -68,7 +68,7 @@ func TestAmbiguousSuspensionFromFormat3NeedsAnAdminsDecision(t *testing.T) {
 		f := newFormat3Fixture(t)
 		f.runWrite("admin", `add_role {subject: "user:bob" role: "auditor"}`)
 		f.runWrite("admin", `suspend_subject {subject: "user:bob"}`)
-		f.applyEntry(&wire.LogEntry{ClusterFormat: uint32(tables.Format4)})
+		f.applyEntry(&wire.LogEntry{ClusterFormat: uint32(migration.Format4)})
 		f.expectResponse(http.StatusConflict, http.MethodPost, "Users", `{"userName": "bob"}`, "reinstate it first")
 		f.expectAuditorRole("bob", true)
 		f.runWrite("admin", "%s", decision)
@@ -98,7 +98,7 @@ func TestAmbiguousSuspensionOfAGroupsAdministratorOrQuotaHolderNeedsADecision(t 
 			f := newFormat3Fixture(t)
 			f.runWrite("admin", "%s", addition)
 			f.runWrite("admin", `suspend_subject {subject: "user:bob"}`)
-			f.applyEntry(&wire.LogEntry{ClusterFormat: uint32(tables.Format4)})
+			f.applyEntry(&wire.LogEntry{ClusterFormat: uint32(migration.Format4)})
 			f.expectResponse(http.StatusConflict, http.MethodPost, "Users", `{"userName": "bob"}`, "reinstate it first")
 			f.runWrite("admin", "%s", decision)
 			f.createResource("Users", `{"userName": "bob"}`)
@@ -115,7 +115,7 @@ func TestAmbiguousSuspensionNeedsADecisionIfAnotherSpellingHasARole(t *testing.T
 		f.runWrite("admin", "%s", addition)
 		f.runWrite("admin", `suspend_subject {subject: "user:bob"}`)
 		f.runWrite("admin", `suspend_subject {subject: "user:Bob"}`)
-		f.applyEntry(&wire.LogEntry{ClusterFormat: uint32(tables.Format4)})
+		f.applyEntry(&wire.LogEntry{ClusterFormat: uint32(migration.Format4)})
 		f.expectResponse(http.StatusConflict, http.MethodPost, "Users", `{"userName": "Bob"}`, "reinstate it first")
 		f.runWrite("admin", `reinstate_subject {subject: "user:Bob"}`)
 		f.createResource("Users", `{"userName": "Bob"}`)

@@ -10,7 +10,7 @@ import (
 
 	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/state/access"
-	"polaris.example/grantd/internal/state/tables"
+	"polaris.example/grantd/internal/state/migration"
 )
 
 const externalIDFormat = `{"op": "replace", "path": "externalId", "value": %q}`
@@ -250,7 +250,7 @@ func TestReturningUserInheritsNoSuspensionOfItsNamesNextUser(t *testing.T) {
 
 func TestProviderDoesNotLiftAnotherProvisionersSuspensionOfFormat3(t *testing.T) {
 	for _, patch := range []string{activation, deactivation} {
-		f := newEmptyFixture(t, tables.Format3)
+		f := newEmptyFixture(t, migration.Format3)
 		alice := "Users/" + f.createResource("Users", `{"userName": "alice"}`)
 		f.runWrite("admin", `add_role {subject: "responder" role: "provisioner"}`)
 		f.runWrite("responder", `suspend_subject {subject: "user:alice"}`)

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"polaris.example/grantd/internal/base/testutil"
-	"polaris.example/grantd/internal/state/tables"
+	"polaris.example/grantd/internal/state/migration"
 )
 
 func TestCreationTakesOverAUserThatAReplayRecreated(t *testing.T) {
@@ -32,7 +32,7 @@ func TestLaterRequestWithAnotherExternalIDReusesARecreatedUser(t *testing.T) {
 }
 
 func TestPushByNameKeepsTheSubjectOfARecreatedUser(t *testing.T) {
-	f := newEmptyFixture(t, tables.LatestFormat, func(options *Options) { options.UsesExternalID = true })
+	f := newEmptyFixture(t, migration.LatestFormat, func(options *Options) { options.UsesExternalID = true })
 	f.runWrite("admin", `put_directory_entry {entry {
 		kind: USER entry_id: "lost" name: "bob" target: "user:1" external_id: "1" active: true incomplete: true}}`)
 	const search = "Users?filter=userName+eq+%22bob%22"

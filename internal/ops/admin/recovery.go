@@ -18,7 +18,7 @@ import (
 	"polaris.example/grantd/internal/ops/deployment"
 	"polaris.example/grantd/internal/pki"
 	"polaris.example/grantd/internal/protocol/recovery"
-	"polaris.example/grantd/internal/state/tables"
+	"polaris.example/grantd/internal/state/migration"
 )
 
 // consentMethod is the call with which the operator lets a cold start proceed.
@@ -242,6 +242,6 @@ func (c *Cluster) AcceptGrants(ctx context.Context, request *pb.AcceptGrantsRequ
 	if err != nil {
 		return nil, err
 	}
-	request.RevocationsRepeated = status.GetClusterFormat() >= uint32(tables.Format4)
+	request.RevocationsRepeated = status.GetClusterFormat() >= uint32(migration.Format4)
 	return c.Client.AcceptGrants(ctx, request)
 }

@@ -7,12 +7,12 @@ import (
 	"time"
 
 	"polaris.example/grantd/internal/base/testutil"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/statetest"
-	"polaris.example/grantd/internal/state/tables"
 )
 
 func TestProviderCanOffboardAUserThatTheBackupLacks(t *testing.T) {
-	lost, own := newForkedHistories(t, tables.LatestFormat, grantToAlice)
+	lost, own := newForkedHistories(t, migration.LatestFormat, grantToAlice)
 	var exports [][]byte
 	for revision, name := range []string{"erin", "dana"} {
 		runAdminWrites(lost, formatNamedUserWrite("u", name, name, true, revision))
@@ -35,7 +35,7 @@ func TestReplayOfALongerExportOffboardsARecreatedUser(t *testing.T) {
 	for offboarding, expectedUsers := range map[string]string{
 		`deprovision {kind: USER entry_id: "u"}`: "", formatUserWrite("u", "1", false, 1): "dana active=false",
 	} {
-		lost, own := newForkedHistories(t, tables.LatestFormat, grantToAlice)
+		lost, own := newForkedHistories(t, migration.LatestFormat, grantToAlice)
 		runAdminWrites(lost, formatUserWrite("u", "1", true, 0))
 		shorter := exportHistory(lost).Bytes()
 		runAdminWrites(lost, offboarding)
@@ -54,13 +54,13 @@ func isSubjectReused(f *statetest.Fixture, subject string) bool {
 
 func TestAnotherExternalIDGivesARecreatedUserToAnotherPerson(t *testing.T) {
 	for externalID, isReuse := range map[string]bool{"1": false, "2": true} {
-		lost, own := newForkedHistories(t, tables.LatestFormat, grantToAlice)
+		lost, own := newForkedHistories(t, migration.LatestFormat, grantToAlice)
 		runAdminWrites(lost, formatUserWrite("u", "1", true, 0))
 		recoverHistory(lost, own)
 		runAdminWrites(own, formatUserWrite("u", externalID, true, 1))
 		testutil.RequireEqual(t, "dana is reused", isSubjectReused(own, "dana"), isReuse)
 
-		second, _ := newForkedHistories(t, tables.LatestFormat, grantToAlice)
+		second, _ := newForkedHistories(t, migration.LatestFormat, grantToAlice)
 		second.AdvanceTime(time.Second)
 		recoverHistory(own, second)
 		testutil.RequireEqual(t, "dana has a former user after a second restore",
@@ -77,7 +77,7 @@ func TestSuccessorOfALostUserIsAReuseAfterAnySuspension(t *testing.T) {
 		"another spelling":   {nil, []string{creation, `suspend_subject {subject: "Dana"}`}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			lost, own := newForkedHistories(t, tables.LatestFormat, func(f *statetest.Fixture) {
+			lost, own := newForkedHistories(t, migration.LatestFormat, func(f *statetest.Fixture) {
 				grantToAlice(f)
 				runAdminWrites(f, test.sharedWrites...)
 			})
@@ -93,7 +93,7 @@ func TestSuccessorOfALostUserIsAReuseAfterAnySuspension(t *testing.T) {
 }
 
 func TestReplayRecreatesAUserThatSharesAnExternalID(t *testing.T) {
-	lost, own := newForkedHistories(t, tables.LatestFormat, func(f *statetest.Fixture) {
+	lost, own := newForkedHistories(t, migration.LatestFormat, func(f *statetest.Fixture) {
 		runAdminWrites(f, formatNamedUserWrite("u", "erin", "erin", true, 0))
 	})
 	runAdminWrites(lost, formatUserWrite("v", "u", true, 0))
@@ -105,7 +105,7 @@ func TestReplayRecreatesAUserThatSharesAnExternalID(t *testing.T) {
 func TestOffboardingAfterALostRenameSuspendsTheLastSubject(t *testing.T) {
 	for _, offboarding := range []string{`deprovision {kind: USER entry_id: "u"}`, `deprovision {kind: USER entry_id: "u" keep_entry: true}`} {
 		for _, isInLongerExport := range []bool{false, true} {
-			lost, own := newForkedHistories(t, tables.LatestFormat, func(f *statetest.Fixture) {
+			lost, own := newForkedHistories(t, migration.LatestFormat, func(f *statetest.Fixture) {
 				runAdminWrites(f, formatNamedUserWrite("u", "dana", "dana", true, 0))
 			})
 			runAdminWrites(lost, formatNamedUserWrite("u", "erin", "erin", true, 1))
@@ -129,7 +129,7 @@ func TestOffboardingAfterALostRenameSuspendsTheLastSubject(t *testing.T) {
 
 func TestPushAfterALostRenameReusesTheLastSubjectOnlyForAnotherPerson(t *testing.T) {
 	for externalID, isReuse := range map[string]bool{"u": false, "v": true} {
-		lost, own := newForkedHistories(t, tables.LatestFormat, func(f *statetest.Fixture) {
+		lost, own := newForkedHistories(t, migration.LatestFormat, func(f *statetest.Fixture) {
 			runAdminWrites(f, formatNamedUserWrite("u", "erin", "erin", true, 0))
 		})
 		runAdminWrites(lost, formatUserWrite("u", "u", true, 1))

@@ -9,19 +9,19 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/base/testutil"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/statetest"
-	"polaris.example/grantd/internal/state/tables"
 )
 
 func TestReplayRequiresTheExportThatContinuesTheBackup(t *testing.T) {
 	for _, hasEarlierReplay := range []bool{false, true} {
 		var grant *pb.Grant
-		original, own := newForkedHistories(t, tables.LatestFormat, func(f *statetest.Fixture) {
+		original, own := newForkedHistories(t, migration.LatestFormat, func(f *statetest.Fixture) {
 			grantToAlice(f)
 			grant = f.ApplyWrites("admin", f.NewGrant("bob", time.Hour))[0].Grant
 		})
 		original.ApplyWrites("admin", original.NewRevoke(grant))
-		intermediate, _ := newForkedHistories(t, tables.LatestFormat, grantToAlice)
+		intermediate, _ := newForkedHistories(t, migration.LatestFormat, grantToAlice)
 		intermediate.RestoreState(0)
 		if hasEarlierReplay {
 			testutil.RequireNoError(t, replayHistory(original, intermediate))
@@ -43,7 +43,7 @@ func TestReplayRequiresTheExportThatContinuesTheBackup(t *testing.T) {
 
 // countRemovalsOfSecondReplay returns how many removals a second replay sends,
 // after the first had more absent targets than the audit quota holds.
-func countRemovalsOfSecondReplay(t *testing.T, format tables.Format) int {
+func countRemovalsOfSecondReplay(t *testing.T, format migration.Format) int {
 	lost, own := newForkedHistories(t, format, grantToAlice)
 	for index := range 800 {
 		lost.RunWrite("admin", `create_group {group: "team-%d"}`, index)
@@ -58,8 +58,8 @@ func countRemovalsOfSecondReplay(t *testing.T, format tables.Format) int {
 }
 
 func TestSecondReplaySkipsRemovalsBeyondTheAuditQuota(t *testing.T) {
-	testutil.RequireEqual(t, "removals sent again in format 3", countRemovalsOfSecondReplay(t, tables.Format3), 0)
-	testutil.RequireEqual(t, "removals sent again in format 4", countRemovalsOfSecondReplay(t, tables.Format4), 0)
+	testutil.RequireEqual(t, "removals sent again in format 3", countRemovalsOfSecondReplay(t, migration.Format3), 0)
+	testutil.RequireEqual(t, "removals sent again in format 4", countRemovalsOfSecondReplay(t, migration.Format4), 0)
 }
 
 // evictingCluster has only the security records up to lastEvictedSequence.
@@ -82,7 +82,7 @@ func TestReplayFindsAForkAmongEvictedRecords(t *testing.T) {
 }
 
 func requireForkAmongEvictedRecords(t *testing.T, recreatesUsers bool, userWrites ...string) {
-	original, own := newForkedHistories(t, tables.LatestFormat, func(f *statetest.Fixture) {
+	original, own := newForkedHistories(t, migration.LatestFormat, func(f *statetest.Fixture) {
 		grantToAlice(f)
 		runAdminWrites(f, formatUserWrite("u", "1", true, 0))
 		for range 20 {
@@ -91,7 +91,7 @@ func requireForkAmongEvictedRecords(t *testing.T, recreatesUsers bool, userWrite
 	})
 	cluster := evictingCluster{stateCluster{own}, own.Machine.GetSummary().GetLastAuditSequence()}
 	acceptDataLoss(own)
-	intermediate, _ := newForkedHistories(t, tables.LatestFormat, grantToAlice)
+	intermediate, _ := newForkedHistories(t, migration.LatestFormat, grantToAlice)
 	recoverUsers(original, intermediate, recreatesUsers)
 	runAdminWrites(intermediate, `revoke_subject {subject: "alice"}`)
 	runAdminWrites(intermediate, userWrites...)
@@ -99,7 +99,7 @@ func requireForkAmongEvictedRecords(t *testing.T, recreatesUsers bool, userWrite
 	requireErrorText(t, err, ErrOtherExportNeeded.Error())
 	testutil.RequireEqual(t, "users", describeUsers(own), "dana active=false")
 
-	unrelated, _ := newForkedHistories(t, tables.LatestFormat, provisionDana)
+	unrelated, _ := newForkedHistories(t, migration.LatestFormat, provisionDana)
 	acceptDataLoss(unrelated)
 	unrelated.AcceptGrantsAsRecovery()
 	runAdminWrites(unrelated, `revoke_subject {subject: "bob"}`)

@@ -10,8 +10,8 @@ import (
 	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/model/writekind"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/statetest"
-	"polaris.example/grantd/internal/state/tables"
 )
 
 // reasonsByUnreplayedKind says why the loss of each such write returns no access.
@@ -67,7 +67,7 @@ func TestEveryKindOfWriteIsReplayedOrHasAReason(t *testing.T) {
 			continue
 		}
 		var entitlementID string
-		lost, own := newForkedHistories(t, tables.LatestFormat, func(f *statetest.Fixture) {
+		lost, own := newForkedHistories(t, migration.LatestFormat, func(f *statetest.Fixture) {
 			f.ProvisionUser(1).RunWrite("admin", `put_action_set {name: "viewer" actions: ["get", "list"]}`)
 			entitlementID = f.ApplyWrites("admin", f.NewEntitlement("docs", 0))[0].Entitlement.EntitlementId
 		})
@@ -80,7 +80,7 @@ func TestEveryKindOfWriteIsReplayedOrHasAReason(t *testing.T) {
 }
 
 func TestRepeatedImportRevivesNothingAfterAReplay(t *testing.T) {
-	lost, own := newForkedHistories(t, tables.LatestFormat, func(f *statetest.Fixture) { f.IssueGrant("other", time.Hour) })
+	lost, own := newForkedHistories(t, migration.LatestFormat, func(f *statetest.Fixture) { f.IssueGrant("other", time.Hour) })
 	own.ApplyWrites("admin", own.NewImport("dave", time.Hour), own.NewImport("erin", time.Hour))
 	lost.AdvanceTime(time.Second)
 	for _, subject := range []string{"alice", "dave"} {
@@ -95,7 +95,7 @@ func TestRepeatedImportRevivesNothingAfterAReplay(t *testing.T) {
 }
 
 func TestReplayRemovesANodeAndReportsAVoterWithRetiredKeys(t *testing.T) {
-	lost, own := newForkedHistories(t, tables.LatestFormat, grantToAlice)
+	lost, own := newForkedHistories(t, migration.LatestFormat, grantToAlice)
 	lost.ApplyWrites("admin", lost.NewRemoveNode("c9"), lost.NewPutNode(statetest.NewNode("b1", true, 8)))
 	acceptDataLoss(own)
 	requireErrorText(t, replayHistory(lost, own), `voter "b1"`)
@@ -108,7 +108,7 @@ func TestReplayRemovesANodeAndReportsAVoterWithRetiredKeys(t *testing.T) {
 
 func TestReplayRepeatsTheRenamesOfGroups(t *testing.T) {
 	const renameFormat = `put_directory_entry {entry {kind: GROUP entry_id: "g%d" target: "g%[1]d" name: %q revision: %d}}`
-	lost, own := newForkedHistories(t, tables.LatestFormat, func(f *statetest.Fixture) { f.ProvisionUser(3) })
+	lost, own := newForkedHistories(t, migration.LatestFormat, func(f *statetest.Fixture) { f.ProvisionUser(3) })
 	lost.RunWrite("scim", renameFormat, 0, "temporary", 1)
 	lost.RunWrite("scim", renameFormat, 1, "g0", 1)
 	lost.RunWrite("scim", renameFormat, 0, "g1", 2)
@@ -129,7 +129,7 @@ func TestRepeatedImportRevivesNothingOfALostGroup(t *testing.T) {
 		`add_member {group: "sre" subject: "alice"`:      `remove_member {group: "sre" subject: "alice"}`,
 		`grant {group: "sre" resource: "a" actions: "b"`: `delete_group {group: "sre"}`,
 	} {
-		lost, own := newForkedHistories(t, tables.LatestFormat, grantToAlice)
+		lost, own := newForkedHistories(t, migration.LatestFormat, grantToAlice)
 		lost.RunWrite("admin", `create_group {group: "sre"}`)
 		lost.RunWrite("admin", rowFormat, row)
 		lost.RunWrite("admin", "%s", removal)
@@ -141,7 +141,7 @@ func TestRepeatedImportRevivesNothingOfALostGroup(t *testing.T) {
 }
 
 func TestReplayOfALongerExportContinuesTheRenames(t *testing.T) {
-	lost, own := newForkedHistories(t, tables.LatestFormat, func(f *statetest.Fixture) { f.ProvisionUser(1) })
+	lost, own := newForkedHistories(t, migration.LatestFormat, func(f *statetest.Fixture) { f.ProvisionUser(1) })
 	acceptDataLoss(own)
 	for index, name := range []string{"first", "second", "second"} {
 		lost.RunWrite("scim", `put_directory_entry {entry {kind: GROUP entry_id: "g0" target: "g0" name: %q revision: %d}}`, name, index+1)

@@ -13,8 +13,8 @@ import (
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/state/access"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/statetest"
-	"polaris.example/grantd/internal/state/tables"
 )
 
 func formatUserWrite(entryID, externalID string, isActive bool, revision int) string {
@@ -40,7 +40,7 @@ func TestReplayRepeatsTheReuseOfAnEntryThatTheBackupLacks(t *testing.T) {
 		"change in deactivation":  {[]version{{"1", true}, {"2", false}}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			lost, own := newForkedHistories(t, tables.LatestFormat, grantToAlice)
+			lost, own := newForkedHistories(t, migration.LatestFormat, grantToAlice)
 			for revision, version := range test.versions {
 				lost.RunWrite("admin", "%s", formatUserWrite("u", version.externalID, version.isActive, revision))
 			}
@@ -65,7 +65,7 @@ func TestReplayRepeatsAReuseDuringAnAdminsSuspension(t *testing.T) {
 	}
 	for sharedCount := range writes {
 		t.Run(fmt.Sprintf("%d writes in the backup", sharedCount), func(t *testing.T) {
-			lost, own := newForkedHistories(t, tables.LatestFormat, func(f *statetest.Fixture) {
+			lost, own := newForkedHistories(t, migration.LatestFormat, func(f *statetest.Fixture) {
 				grantToAlice(f)
 				for _, write := range writes[:sharedCount] {
 					f.RunWrite("admin", "%s", write)
@@ -98,7 +98,7 @@ func TestSecondReplayDoesNotSuspendAReinstatedSubject(t *testing.T) {
 		"deactivated lost entry": {grantToAlice, []string{formatUserWrite("u", "1", true, 0), formatUserWrite("u", "1", false, 1)}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			lost, own := newForkedHistories(t, tables.LatestFormat, test.writeShared)
+			lost, own := newForkedHistories(t, migration.LatestFormat, test.writeShared)
 			for _, write := range test.lostWrites {
 				lost.RunWrite("admin", "%s", write)
 			}
@@ -115,7 +115,7 @@ func TestSecondReplayDoesNotSuspendAReinstatedSubject(t *testing.T) {
 
 func TestReplayAcceptsRevertedRenamesOfGroups(t *testing.T) {
 	const renameFormat = `put_directory_entry {entry {kind: GROUP entry_id: "g%d" target: "g%[1]d" name: %q revision: %d}}`
-	lost, own := newForkedHistories(t, tables.LatestFormat, func(f *statetest.Fixture) { f.ProvisionUser(2) })
+	lost, own := newForkedHistories(t, migration.LatestFormat, func(f *statetest.Fixture) { f.ProvisionUser(2) })
 	lost.RunWrite("scim", renameFormat, 0, "old", 1)
 	lost.RunWrite("scim", renameFormat, 1, "g0", 1)
 	lost.RunWrite("scim", renameFormat, 1, "next", 2)
@@ -161,7 +161,11 @@ func TestReplayDeletesAUserWhoseNamePassedToAnother(t *testing.T) {
 		"no other user": {[]string{rename, putUser("u", "Dana", true, 2)}, "Dana active=false"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			lost, own := newForkedHistories(t, tables.LatestFormat, func(f *statetest.Fixture) { runAdminWrites(f, putUser("u", "Dana", true, 0)) })
+			lost, own := newForkedHistories(
+				t,
+				migration.LatestFormat,
+				func(f *statetest.Fixture) { runAdminWrites(f, putUser("u", "Dana", true, 0)) },
+			)
 			runAdminWrites(lost, test.lostWrites...)
 			acceptDataLoss(own)
 			for range 2 {
@@ -182,7 +186,7 @@ func TestReplayFreesTheFormerNameOfAUserThatKeptItsSubject(t *testing.T) {
 	putUser := func(entryID, name string, isActive bool, revision int) string {
 		return formatNamedUserWrite(entryID, name, "id-"+entryID, isActive, revision)
 	}
-	for _, format := range []tables.Format{tables.Format3, tables.LatestFormat} {
+	for _, format := range []migration.Format{migration.Format3, migration.LatestFormat} {
 		lost, own := newForkedHistories(t, format, func(f *statetest.Fixture) {
 			runAdminWrites(f, putUser("1", "a", true, 0), putUser("2", "b", true, 0), putUser("3", "c", true, 0))
 			f.IssueGrant("id-1", time.Hour)
@@ -210,7 +214,7 @@ func TestReplayFreesTheFormerNameOfAUserThatKeptItsSubject(t *testing.T) {
 }
 
 func TestReinstatementAfterAReplayAdmitsAUserWhoseNameChangedInLetterCase(t *testing.T) {
-	lost, own := newForkedHistories(t, tables.LatestFormat, func(f *statetest.Fixture) {
+	lost, own := newForkedHistories(t, migration.LatestFormat, func(f *statetest.Fixture) {
 		runAdminWrites(f, formatNamedUserWrite("u", "Dana", "Dana", true, 0))
 	})
 	runAdminWrites(lost, formatNamedUserWrite("u", "dana", "dana", true, 1))
@@ -222,7 +226,7 @@ func TestReinstatementAfterAReplayAdmitsAUserWhoseNameChangedInLetterCase(t *tes
 }
 
 func TestReplayOfALongerExportFollowsTheRenamesOfAnInactiveUser(t *testing.T) {
-	lost, own := newForkedHistories(t, tables.LatestFormat, grantToAlice)
+	lost, own := newForkedHistories(t, migration.LatestFormat, grantToAlice)
 	runAdminWrites(lost, formatNamedUserWrite("u", "dana", "dana", true, 0))
 	acceptDataLoss(own)
 	for index, name := range []string{"dana", "erin", "fay"} {
@@ -243,7 +247,7 @@ func TestReplayOfAShorterExportUndoesNoRename(t *testing.T) {
 		pb.DirectoryEntry_USER:  `put_directory_entry {entry {kind: USER entry_id: "e" target: "t" active: true name: %q revision: %d}}`,
 	} {
 		t.Run(kind.String(), func(t *testing.T) {
-			lost, own := newForkedHistories(t, tables.LatestFormat, func(f *statetest.Fixture) { f.RunWrite("admin", format, "a", 0) })
+			lost, own := newForkedHistories(t, migration.LatestFormat, func(f *statetest.Fixture) { f.RunWrite("admin", format, "a", 0) })
 			acceptDataLoss(own)
 			var exports [][]byte
 			for index, name := range []string{"a", "b", "a", "c", "b"} {
@@ -265,7 +269,7 @@ func TestReplayOfAShorterExportUndoesNoRename(t *testing.T) {
 
 func TestReplayRefusesEverySpellingOfARenamedInactiveUser(t *testing.T) {
 	for _, name := range []string{"Erin", "DANA"} {
-		lost, own := newForkedHistories(t, tables.LatestFormat, func(f *statetest.Fixture) {
+		lost, own := newForkedHistories(t, migration.LatestFormat, func(f *statetest.Fixture) {
 			runAdminWrites(f, formatNamedUserWrite("u", "Dana", "Dana", true, 0))
 		})
 		runAdminWrites(lost, formatNamedUserWrite("u", name, name, true, 1), formatNamedUserWrite("u", name, name, false, 2))
@@ -284,12 +288,12 @@ func TestReplayRefusesEverySpellingOfARenamedInactiveUser(t *testing.T) {
 func TestReplayOfAnEarlierHistoryUndoesNoRename(t *testing.T) {
 	const renameFormat = `put_directory_entry {entry {kind: GROUP entry_id: "e" target: "t" name: %q revision: %d}}`
 	writeOlderBackup := func(f *statetest.Fixture) { f.RunWrite("admin", renameFormat, "ops", 0) }
-	original, own := newForkedHistories(t, tables.LatestFormat, func(f *statetest.Fixture) {
+	original, own := newForkedHistories(t, migration.LatestFormat, func(f *statetest.Fixture) {
 		writeOlderBackup(f)
 		f.RunWrite("admin", renameFormat, "ops", 1)
 	})
 	original.RunWrite("admin", renameFormat, "sre", 2)
-	intermediate, _ := newForkedHistories(t, tables.LatestFormat, writeOlderBackup)
+	intermediate, _ := newForkedHistories(t, migration.LatestFormat, writeOlderBackup)
 	recoverHistory(original, intermediate)
 	intermediate.RunWrite("admin", renameFormat, "dba", 2)
 
@@ -302,7 +306,7 @@ func TestReplayOfAnEarlierHistoryUndoesNoRename(t *testing.T) {
 }
 
 func TestReplayRefusesEverySpellingOfARenamedUserThatAnEarlierRunDeleted(t *testing.T) {
-	lost, own := newForkedHistories(t, tables.LatestFormat, func(f *statetest.Fixture) {
+	lost, own := newForkedHistories(t, migration.LatestFormat, func(f *statetest.Fixture) {
 		runAdminWrites(f, formatNamedUserWrite("u", "Dana", "Dana", true, 0))
 	})
 	runAdminWrites(lost, formatNamedUserWrite("u", "Erin", "Erin", true, 1), formatNamedUserWrite("v", "Dana", "Dana", true, 0))
@@ -325,7 +329,7 @@ func TestReplayRefusesEverySpellingOfARenamedSuspendedUser(t *testing.T) {
 	for sharedCount := range writes {
 		for _, isReinstated := range []bool{false, true} {
 			t.Run(fmt.Sprintf("%d writes in the backup, reinstated=%t", sharedCount, isReinstated), func(t *testing.T) {
-				lost, own := newForkedHistories(t, tables.LatestFormat, func(f *statetest.Fixture) {
+				lost, own := newForkedHistories(t, migration.LatestFormat, func(f *statetest.Fixture) {
 					grantToAlice(f)
 					runAdminWrites(f, writes[:sharedCount]...)
 				})
@@ -362,7 +366,7 @@ func (c formerUserKeepingCluster) BatchWrite(ctx context.Context, request *pb.Ba
 }
 
 func TestReplayDeletesTheEntryOfAFormerUserThatAnInterruptedRunLeft(t *testing.T) {
-	lost, own := newForkedHistories(t, tables.LatestFormat, func(f *statetest.Fixture) {
+	lost, own := newForkedHistories(t, migration.LatestFormat, func(f *statetest.Fixture) {
 		runAdminWrites(f, formatNamedUserWrite("u", "dana", "dana", true, 0))
 	})
 	runAdminWrites(lost, formatNamedUserWrite("u", "erin", "erin", false, 1), formatNamedUserWrite("v", "dana", "dana", true, 0))

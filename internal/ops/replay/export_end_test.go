@@ -7,13 +7,13 @@ import (
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/state/idempotency"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/statetest"
-	"polaris.example/grantd/internal/state/tables"
 )
 
 // newHistoryBeyondExport returns a recovered cluster with a grant to bob that follows the export.
 func newHistoryBeyondExport(t *testing.T, isGrantCommitted bool) (exported, own *statetest.Fixture) {
-	exported, own = newForkedHistories(t, tables.LatestFormat, grantToAlice)
+	exported, own = newForkedHistories(t, migration.LatestFormat, grantToAlice)
 	loss := statetest.NewDataLossEntry()
 	loss.ColdStart.CommitIndex = own.Machine.GetSummary().Index
 	if own.IssueGrant("bob", time.Hour); isGrantCommitted {

@@ -5,8 +5,8 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/base/testutil"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/statetest"
-	"polaris.example/grantd/internal/state/tables"
 )
 
 func TestReplayRecreatesTheEntryOfAHandedOverGroup(t *testing.T) {
@@ -24,7 +24,7 @@ func TestReplayRecreatesTheEntryOfAHandedOverGroup(t *testing.T) {
 		"no handover":        {"other", []string{creation, rename}, ""},
 	} {
 		t.Run(name, func(t *testing.T) {
-			lost, own := newForkedHistories(t, tables.LatestFormat, func(f *statetest.Fixture) {
+			lost, own := newForkedHistories(t, migration.LatestFormat, func(f *statetest.Fixture) {
 				f.RunWrite("admin", `create_group {group: %q}`, test.storedGroup)
 			})
 			runAdminWrites(lost, test.lostWrites...)

@@ -6,8 +6,8 @@ import (
 
 	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/statetest"
-	"polaris.example/grantd/internal/state/tables"
 )
 
 func TestReplayRecordsTheImportedRowsThatAnyRemovalEnded(t *testing.T) {
@@ -28,7 +28,7 @@ func TestReplayRecordsTheImportedRowsThatAnyRemovalEnded(t *testing.T) {
 		`remove_member {group: "sre" subject: "alice"}`: {false, false, true, false},
 		`delete_group {group: "sre"}`:                   {false, true, true, true},
 	} {
-		lost, own := newForkedHistories(t, tables.LatestFormat, grantToAlice)
+		lost, own := newForkedHistories(t, migration.LatestFormat, grantToAlice)
 		importRows(lost)
 		lost.RunWrite("admin", "%s", removal)
 		recoverHistory(lost, own)

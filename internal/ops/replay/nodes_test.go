@@ -9,8 +9,8 @@ import (
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/protocol/membership"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/statetest"
-	"polaris.example/grantd/internal/state/tables"
 )
 
 // keyedCluster has machines that serve only while their entries have their keys, and spareVoterCount further voters.
@@ -47,7 +47,7 @@ func TestReplayRetiresTheKeysOfVotersWhileAMajorityRemains(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			retirements := []*pb.PutNodeRequest{{Node: statetest.NewNode("a1", true, 8)}, {Node: statetest.NewNode("b1", true, 9)}}
-			lost, own := newForkedHistories(t, tables.LatestFormat, func(f *statetest.Fixture) {
+			lost, own := newForkedHistories(t, migration.LatestFormat, func(f *statetest.Fixture) {
 				for _, request := range retirements {
 					request.ExpectedNode = proto.CloneOf(membership.FindNode(f.Machine.GetSummary().Nodes, request.Node.Name))
 					request.ExpectedNode.PeerKeys = append(request.ExpectedNode.PeerKeys, request.Node.PeerKeys...)
@@ -93,7 +93,7 @@ func TestChangesAfterTheLossHideNoRetiredKey(t *testing.T) {
 	for _, change := range []string{"move", "rotation", "staged replacement"} {
 		t.Run(change, func(t *testing.T) {
 			t.Parallel()
-			lost, own := newForkedHistories(t, tables.LatestFormat, grantToAlice)
+			lost, own := newForkedHistories(t, migration.LatestFormat, grantToAlice)
 			original := membership.FindNode(own.Machine.GetSummary().Nodes, "b1")
 			newUpdate := func(f *statetest.Fixture, node *pb.Node) *pb.Write {
 				write := f.NewPutNode(node)
@@ -125,7 +125,7 @@ func TestChangesAfterTheLossHideNoRetiredKey(t *testing.T) {
 }
 
 func TestReplayAcceptsNewerKeysOfAVoterWhoseLostChangeKeptItsKeys(t *testing.T) {
-	lost, own := newForkedHistories(t, tables.LatestFormat, grantToAlice)
+	lost, own := newForkedHistories(t, migration.LatestFormat, grantToAlice)
 	original := membership.FindNode(lost.Machine.GetSummary().Nodes, "b1")
 	moved := proto.CloneOf(original)
 	moved.PeerAddress = "moved:1"

@@ -5,8 +5,8 @@ import (
 	"testing"
 
 	"polaris.example/grantd/internal/base/testutil"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/statetest"
-	"polaris.example/grantd/internal/state/tables"
 )
 
 func TestReplayDefersTheSuspensionOfAnotherSpellingOfTheRecoverySubject(t *testing.T) {
@@ -19,7 +19,7 @@ func TestReplayDefersTheSuspensionOfAnotherSpellingOfTheRecoverySubject(t *testi
 		writes := []string{formatNamedUserWrite("u", "Recovery", "Recovery", true, 0), write}
 		for sharedCount := range writes {
 			t.Run(fmt.Sprintf("%s with %d writes in the backup", name, sharedCount), func(t *testing.T) {
-				lost, own := newForkedHistories(t, tables.LatestFormat, func(f *statetest.Fixture) {
+				lost, own := newForkedHistories(t, migration.LatestFormat, func(f *statetest.Fixture) {
 					grantToAlice(f)
 					runAdminWrites(f, writes[:sharedCount]...)
 				})

@@ -11,8 +11,8 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/base/testutil"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/statetest"
-	"polaris.example/grantd/internal/state/tables"
 )
 
 // providerModel is an identity provider with entries of one kind. A user's subject is its external ID.
@@ -101,8 +101,8 @@ func recoverUsers(lost, own *statetest.Fixture, recreatesUsers bool) {
 
 // runTwoRestores returns the exporting clusters in chronological order, and the one that was restored from the newer backup.
 func (p *providerModel) runTwoRestores(t *testing.T, recreatesUsers bool) (original, intermediate, own *statetest.Fixture) {
-	original, own = newForkedHistories(t, tables.LatestFormat, grantToAlice)
-	intermediate, _ = newForkedHistories(t, tables.LatestFormat, grantToAlice)
+	original, own = newForkedHistories(t, migration.LatestFormat, grantToAlice)
+	intermediate, _ = newForkedHistories(t, migration.LatestFormat, grantToAlice)
 	p.changeEntries(original, own, intermediate)
 	grantToAlice(original)
 	grantToAlice(own)

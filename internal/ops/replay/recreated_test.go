@@ -6,18 +6,18 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/base/testutil"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/statetest"
-	"polaris.example/grantd/internal/state/tables"
 )
 
 // newTwoRestoreHistories returns a cluster restored from a backup before newerWrites, and one from a backup after them.
 // The first has replayed them without recreating their users.
 func newTwoRestoreHistories(t *testing.T, newerWrites ...string) (intermediate, own *statetest.Fixture) {
-	original, own := newForkedHistories(t, tables.LatestFormat, func(f *statetest.Fixture) {
+	original, own := newForkedHistories(t, migration.LatestFormat, func(f *statetest.Fixture) {
 		grantToAlice(f)
 		runAdminWrites(f, newerWrites...)
 	})
-	intermediate, _ = newForkedHistories(t, tables.LatestFormat, grantToAlice)
+	intermediate, _ = newForkedHistories(t, migration.LatestFormat, grantToAlice)
 	recoverUsers(original, intermediate, false)
 	acceptDataLoss(own)
 	return intermediate, own
@@ -54,11 +54,11 @@ func TestReplayOffboardsAUserThatWasRecreatedUnderAnotherID(t *testing.T) {
 }
 
 func TestReplayKeepsTheSuccessorOfAFormerUserThatAnotherReplayRecorded(t *testing.T) {
-	original, own := newForkedHistories(t, tables.LatestFormat, func(f *statetest.Fixture) {
+	original, own := newForkedHistories(t, migration.LatestFormat, func(f *statetest.Fixture) {
 		grantToAlice(f)
 		runAdminWrites(f, formatUserWrite("u", "1", true, 0), `deprovision {kind: USER entry_id: "u"}`, formatUserWrite("v", "2", true, 0))
 	})
-	intermediate, _ := newForkedHistories(t, tables.LatestFormat, grantToAlice)
+	intermediate, _ := newForkedHistories(t, migration.LatestFormat, grantToAlice)
 	recoverHistory(original, intermediate)
 	acceptDataLoss(own)
 	runAdminWrites(intermediate, formatUserWrite("w", "2", true, 0))
@@ -115,12 +115,12 @@ func TestReplayRenamesAUserThatWasRecreatedUnderAnotherID(t *testing.T) {
 
 func TestReplayOfTheEarlierExportGivesNoGroupAReleasedName(t *testing.T) {
 	for lastName, expectedNames := range map[string]string{"present": "", "former": "former"} {
-		original, own := newForkedHistories(t, tables.LatestFormat, func(f *statetest.Fixture) {
+		original, own := newForkedHistories(t, migration.LatestFormat, func(f *statetest.Fixture) {
 			grantToAlice(f)
 			runAdminWrites(f, formatGroupWrite("e", "sre", 0))
 		})
 		runAdminWrites(original, formatGroupWrite("e", "former", 1))
-		intermediate, _ := newForkedHistories(t, tables.LatestFormat, grantToAlice)
+		intermediate, _ := newForkedHistories(t, migration.LatestFormat, grantToAlice)
 		recoverHistory(original, intermediate)
 		runAdminWrites(intermediate, formatGroupWrite("f", "former", 0), formatGroupWrite("f", lastName, 1))
 		acceptDataLoss(own)

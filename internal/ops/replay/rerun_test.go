@@ -11,8 +11,8 @@ import (
 	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/model/writekind"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/statetest"
-	"polaris.example/grantd/internal/state/tables"
 )
 
 // unorderedCluster fails the test for a batch in which the SDK could not send a write again.
@@ -28,7 +28,7 @@ func (c unorderedCluster) BatchWrite(ctx context.Context, request *pb.BatchWrite
 }
 
 func TestReplayAfterAClockFailureLeavesNoEntryOfAFormerUser(t *testing.T) {
-	lost, own := newForkedHistories(t, tables.LatestFormat, grantToAlice)
+	lost, own := newForkedHistories(t, migration.LatestFormat, grantToAlice)
 	provisionDana(lost)
 	lost.RunWrite("scim", `deprovision {kind: USER entry_id: "u"}`)
 	acceptDataLoss(own)
@@ -41,7 +41,7 @@ func TestReplayAfterAClockFailureLeavesNoEntryOfAFormerUser(t *testing.T) {
 }
 
 func TestReplayFailsWithTheExportOfAnEarlierDataLoss(t *testing.T) {
-	lost, own := newForkedHistories(t, tables.LatestFormat, grantToAlice)
+	lost, own := newForkedHistories(t, migration.LatestFormat, grantToAlice)
 	lost.ExpectWrite("admin", lost.NewRevokeSubject("alice"), statetest.Succeeded)
 	recoverHistory(lost, own)
 	own.IssueGrant("bob", time.Hour)
@@ -50,7 +50,7 @@ func TestReplayFailsWithTheExportOfAnEarlierDataLoss(t *testing.T) {
 }
 
 func TestReplayOfALongerExportBlocksTheImportOfARevokedSubject(t *testing.T) {
-	lost, own := newForkedHistories(t, tables.LatestFormat, grantToAlice)
+	lost, own := newForkedHistories(t, migration.LatestFormat, grantToAlice)
 	lost.ExpectWrite("admin", lost.NewRevokeSubject("alice"), statetest.Succeeded)
 	acceptDataLoss(own)
 	testutil.RequireNoError(t, replayHistory(lost, own))
@@ -61,7 +61,7 @@ func TestReplayOfALongerExportBlocksTheImportOfARevokedSubject(t *testing.T) {
 }
 
 func TestReplayOfALongerExportRepeatsItsLaterRetention(t *testing.T) {
-	lost, own := newForkedHistories(t, tables.LatestFormat, grantToAlice)
+	lost, own := newForkedHistories(t, migration.LatestFormat, grantToAlice)
 	acceptDataLoss(own)
 	for _, maxAge := range []time.Duration{9000 * time.Hour, time.Hour, 9000 * time.Hour} {
 		lost.ExpectWrite("admin", lost.NewAuditRetention(maxAge, 0), statetest.Succeeded)
@@ -76,7 +76,7 @@ func TestReplayRefusesEverySpellingOfALostLeaver(t *testing.T) {
 		`deprovision {kind: USER entry_id: "u"}`: false, `deprovision {kind: USER entry_id: "u" keep_entry: true}`: false,
 		fmt.Sprintf(putUser, "Henry", 1): false, fmt.Sprintf(putUser, "hal", 1): true,
 	} {
-		lost, own := newForkedHistories(t, tables.LatestFormat, grantToAlice)
+		lost, own := newForkedHistories(t, migration.LatestFormat, grantToAlice)
 		lost.RunWrite("admin", putUser, "Hal", 0)
 		lost.RunWrite("admin", "%s", change)
 		recoverHistory(lost, own)
@@ -87,7 +87,7 @@ func TestReplayRefusesEverySpellingOfALostLeaver(t *testing.T) {
 
 func TestReplayRefusesTheLeaversSpellingOfAReusedName(t *testing.T) {
 	const putUser = `put_directory_entry {entry {kind: USER entry_id: %q name: "Ivy" target: "oidc:Ivy" active: true}}`
-	lost, own := newForkedHistories(t, tables.LatestFormat, grantToAlice)
+	lost, own := newForkedHistories(t, migration.LatestFormat, grantToAlice)
 	lost.RunWrite("admin", putUser, "leaver")
 	lost.RunWrite("admin", `deprovision {kind: USER entry_id: "leaver"}`)
 	lost.RunWrite("admin", putUser, "new-hire")
@@ -96,7 +96,7 @@ func TestReplayRefusesTheLeaversSpellingOfAReusedName(t *testing.T) {
 }
 
 func TestReplayKeepsTheRolesOfALostUserThatWasOnlyDeactivated(t *testing.T) {
-	lost, own := newForkedHistories(t, tables.LatestFormat, func(f *statetest.Fixture) {
+	lost, own := newForkedHistories(t, migration.LatestFormat, func(f *statetest.Fixture) {
 		f.RunWrite("admin", `add_role {subject: "dana" role: "auditor"}`)
 	})
 	provisionDana(lost)
@@ -110,7 +110,7 @@ func TestReplayKeepsTheRolesOfALostUserThatWasOnlyDeactivated(t *testing.T) {
 }
 
 func TestReplayOfAShorterExportKeepsTheLaterRetention(t *testing.T) {
-	lost, own := newForkedHistories(t, tables.LatestFormat, grantToAlice)
+	lost, own := newForkedHistories(t, migration.LatestFormat, grantToAlice)
 	lost.ExpectWrite("admin", lost.NewAuditRetention(time.Hour, 0), statetest.Succeeded)
 	shorter := exportHistory(lost)
 	lost.ExpectWrite("admin", lost.NewAuditRetention(9000*time.Hour, 0), statetest.Succeeded)
@@ -122,7 +122,7 @@ func TestReplayOfAShorterExportKeepsTheLaterRetention(t *testing.T) {
 }
 
 func TestReplayCreatesAnInactiveUserAfterDeletingItsNamesake(t *testing.T) {
-	lost, own := newForkedHistories(t, tables.LatestFormat, provisionDana)
+	lost, own := newForkedHistories(t, migration.LatestFormat, provisionDana)
 	lost.RunWrite("scim", `deprovision {kind: USER entry_id: "u"}`)
 	lost.RunWrite("scim", `put_directory_entry {entry {kind: USER entry_id: "u2" name: "Dana" target: "Dana"}}`)
 	recoverHistory(lost, own)

@@ -15,8 +15,8 @@ import (
 	"polaris.example/grantd/internal/state"
 	"polaris.example/grantd/internal/state/audit"
 	"polaris.example/grantd/internal/state/idempotency"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/statetest"
-	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -63,7 +63,7 @@ func (c stateCluster) BatchWrite(_ context.Context, request *pb.BatchWriteReques
 }
 
 // newForkedHistories returns two state machines that have both applied writeShared.
-func newForkedHistories(t *testing.T, format tables.Format, writeShared func(*statetest.Fixture)) (lost, own *statetest.Fixture) {
+func newForkedHistories(t *testing.T, format migration.Format, writeShared func(*statetest.Fixture)) (lost, own *statetest.Fixture) {
 	newHistory := func() *statetest.Fixture {
 		f := statetest.NewFormat1Fixture(t)
 		f.ApplyEntry(&wire.LogEntry{ClusterFormat: uint32(format)})
@@ -75,7 +75,7 @@ func newForkedHistories(t *testing.T, format tables.Format, writeShared func(*st
 
 func acceptDataLoss(f *statetest.Fixture) {
 	coldStart := statetest.NewDataLossEntry()
-	coldStart.ClusterFormat = uint32(tables.LatestFormat)
+	coldStart.ClusterFormat = uint32(migration.LatestFormat)
 	f.ApplyEntry(coldStart)
 	f.AdvanceTime(0)
 	f.AdvanceTime(idempotency.MaxSkew + time.Second)
@@ -131,7 +131,7 @@ func requireErrorText(t *testing.T, err error, expected string) {
 }
 
 func TestReplayRevokesWhatUncommittedEntriesCreated(t *testing.T) {
-	lost, own := newForkedHistories(t, tables.LatestFormat, func(f *statetest.Fixture) {
+	lost, own := newForkedHistories(t, migration.LatestFormat, func(f *statetest.Fixture) {
 		grantToAlice(f)
 		f.IssueGrant("carol", time.Hour)
 	})
@@ -150,7 +150,7 @@ func TestReplayRevokesWhatUncommittedEntriesCreated(t *testing.T) {
 
 func TestReplayAcceptsTheExportOfAnEarlierRestore(t *testing.T) {
 	for _, isLaterBackup := range []bool{false, true} {
-		lost, own := newForkedHistories(t, tables.LatestFormat, grantToAlice)
+		lost, own := newForkedHistories(t, migration.LatestFormat, grantToAlice)
 		lost.RestoreState(0)
 		lost.AcceptGrantsAsRecovery()
 		lost.ApplyWrites("admin", lost.NewRevokeSubject("alice"))
@@ -174,12 +174,12 @@ func TestReplayAcceptsTheExportOfAnEarlierRestore(t *testing.T) {
 }
 
 func TestReplayRefusesAForkThatNoDataLossExplains(t *testing.T) {
-	lost, own := newForkedHistories(t, tables.LatestFormat, grantToAlice)
+	lost, own := newForkedHistories(t, migration.LatestFormat, grantToAlice)
 	lost.ApplyWrites("admin", lost.NewRevokeSubject("alice"))
 	requireErrorText(t, replayHistory(lost, own), "does not continue")
 
 	// Two clusters have the same first record.
-	other, own := newForkedHistories(t, tables.LatestFormat, func(*statetest.Fixture) {})
+	other, own := newForkedHistories(t, migration.LatestFormat, func(*statetest.Fixture) {})
 	other.IssueGrant("bob", time.Hour)
 	grantToAlice(own)
 	acceptDataLoss(own)
@@ -187,7 +187,7 @@ func TestReplayRefusesAForkThatNoDataLossExplains(t *testing.T) {
 }
 
 func TestSecondReplayEndsNothingThatFollowedTheFirst(t *testing.T) {
-	lost, own := newForkedHistories(t, tables.LatestFormat, grantToAlice)
+	lost, own := newForkedHistories(t, migration.LatestFormat, grantToAlice)
 	lost.ApplyWrites("admin", lost.NewRevokeSubject("alice"))
 	lost.RunWrite("admin", `create_group {group: "sre"}`)
 	lost.RunWrite("admin", `delete_group {group: "sre"}`)
@@ -202,7 +202,7 @@ func TestSecondReplayEndsNothingThatFollowedTheFirst(t *testing.T) {
 }
 
 func TestReplayKeepsAnAdminThatGotTheRoleBack(t *testing.T) {
-	lost, own := newForkedHistories(t, tables.LatestFormat, grantToAlice)
+	lost, own := newForkedHistories(t, migration.LatestFormat, grantToAlice)
 	lost.ApplyWrites("admin", lost.NewAddRole("deputy", "admin"))
 	lost.ApplyWrites("deputy", lost.NewRemoveRole("admin", "admin"), lost.NewAddRole("admin", "admin"))
 	recoverHistory(lost, own)
@@ -210,7 +210,7 @@ func TestReplayKeepsAnAdminThatGotTheRoleBack(t *testing.T) {
 }
 
 func TestRefusedRepetitionStopsNoOther(t *testing.T) {
-	lost, own := newForkedHistories(t, tables.LatestFormat, grantToAlice)
+	lost, own := newForkedHistories(t, migration.LatestFormat, grantToAlice)
 	lost.ApplyWrites("admin", lost.NewAddRole("deputy", "admin"))
 	lost.ApplyWrites("deputy", lost.NewSuspension("admin"), lost.NewReinstatement("admin"), lost.NewSuspension("recovery"))
 	lost.RepeatWrite("admin", replayBatchLength, func() *pb.Write { return lost.NewRevokeSubject("bob") })
@@ -226,7 +226,7 @@ func TestRefusedRepetitionStopsNoOther(t *testing.T) {
 func TestReplayRepeatsChangesOfUsers(t *testing.T) {
 	const inactiveUserFormat = `put_directory_entry {entry {kind: USER entry_id: "u" name: %q target: %[1]q revision: %d}}`
 	for name, test := range map[string]struct {
-		ownFormat, lostFormat tables.Format
+		ownFormat, lostFormat migration.Format
 		writes                []string
 		expectedUsers         string
 	}{
@@ -254,7 +254,7 @@ func TestReplayRepeatsChangesOfUsers(t *testing.T) {
 func TestReplayDeletesAnEntryThatPassedToAnotherPerson(t *testing.T) {
 	const userFormat = `put_directory_entry {entry {
 		kind: USER entry_id: "u" name: "dana" target: "dana" active: true external_id: %q revision: %d}}`
-	lost, own := newForkedHistories(t, tables.LatestFormat, func(f *statetest.Fixture) {
+	lost, own := newForkedHistories(t, migration.LatestFormat, func(f *statetest.Fixture) {
 		provisionDana(f)
 		f.RunWrite("scim", userFormat, "first", 1)
 	})
@@ -267,7 +267,7 @@ func TestReplayDeletesAnEntryThatPassedToAnotherPerson(t *testing.T) {
 func TestReplayKeepsAUserWhoseExternalIDChangedWhileItWasActive(t *testing.T) {
 	const userFormat = `put_directory_entry {entry {
 		kind: USER entry_id: "u" name: "dana" target: "dana" active: %t external_id: %q revision: %d}}`
-	lost, own := newForkedHistories(t, tables.LatestFormat, func(f *statetest.Fixture) {
+	lost, own := newForkedHistories(t, migration.LatestFormat, func(f *statetest.Fixture) {
 		provisionDana(f)
 		f.RunWrite("scim", userFormat, true, "first", 1)
 	})
@@ -280,7 +280,7 @@ func TestReplayKeepsAUserWhoseExternalIDChangedWhileItWasActive(t *testing.T) {
 
 func TestReplayRemembersAFormerUserThatTheBackupLacks(t *testing.T) {
 	for _, recreatesUsers := range []bool{false, true} {
-		lost, own := newForkedHistories(t, tables.LatestFormat, grantToAlice)
+		lost, own := newForkedHistories(t, migration.LatestFormat, grantToAlice)
 		provisionDana(lost)
 		lost.RunWrite("scim", `deprovision {kind: USER entry_id: "u"}`)
 		lost.RunWrite("scim", statetest.PutUserFormat, "w", "erin", 0)
@@ -299,7 +299,7 @@ func TestReplayRemembersAFormerUserThatTheBackupLacks(t *testing.T) {
 }
 
 func TestReplayDoesNotDeprovisionTheRecoverySubject(t *testing.T) {
-	lost, own := newForkedHistories(t, tables.LatestFormat, func(f *statetest.Fixture) {
+	lost, own := newForkedHistories(t, migration.LatestFormat, func(f *statetest.Fixture) {
 		f.RunWrite("admin", statetest.PutUserFormat, "u", statetest.RecoveryCaller.Subject, 0)
 	})
 	lost.RunWrite("admin", statetest.Deactivation)
@@ -311,7 +311,7 @@ func TestReplayDoesNotDeprovisionTheRecoverySubject(t *testing.T) {
 func TestReplayComparesExternalIDsThatTheBackupLacks(t *testing.T) {
 	const userFormat = `put_directory_entry {entry {
 		kind: USER entry_id: "u" name: "dana" target: "dana" active: true external_id: %q revision: %d}}`
-	lost, own := newForkedHistories(t, tables.LatestFormat, provisionDana)
+	lost, own := newForkedHistories(t, migration.LatestFormat, provisionDana)
 	lost.RunWrite("scim", userFormat, "first", 1)
 	lost.RunWrite("scim", statetest.Deactivation)
 	lost.RunWrite("scim", userFormat, "second", 3)

@@ -5,8 +5,8 @@ import (
 	"testing"
 
 	"polaris.example/grantd/internal/base/testutil"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/statetest"
-	"polaris.example/grantd/internal/state/tables"
 )
 
 func TestReplayLetsAnAdminsSuspensionFollowALostUser(t *testing.T) {
@@ -30,7 +30,7 @@ func TestReplayLetsAnAdminsSuspensionFollowALostUser(t *testing.T) {
 		"suspension of a former name": {[]string{rename, suspension}, true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			lost, own := newForkedHistories(t, tables.LatestFormat, grantToAlice)
+			lost, own := newForkedHistories(t, migration.LatestFormat, grantToAlice)
 			runAdminWrites(lost, formatUserWrite("u", "u", true, 0))
 			runAdminWrites(lost, test.lostWrites...)
 			acceptDataLoss(own)
@@ -55,7 +55,7 @@ func TestReplayRefusesEverySpellingOfASuspendedUserThatWasActivated(t *testing.T
 		}
 		for sharedCount := range writes {
 			t.Run(fmt.Sprintf("%s with %d writes in the backup", name, sharedCount), func(t *testing.T) {
-				lost, own := newForkedHistories(t, tables.LatestFormat, func(f *statetest.Fixture) {
+				lost, own := newForkedHistories(t, migration.LatestFormat, func(f *statetest.Fixture) {
 					grantToAlice(f)
 					runAdminWrites(f, writes[:sharedCount]...)
 				})
@@ -69,7 +69,7 @@ func TestReplayRefusesEverySpellingOfASuspendedUserThatWasActivated(t *testing.T
 }
 
 func TestReplayOfALongerExportRefusesEverySpellingOfASuspendedUsersFormerName(t *testing.T) {
-	lost, own := newForkedHistories(t, tables.LatestFormat, grantToAlice)
+	lost, own := newForkedHistories(t, migration.LatestFormat, grantToAlice)
 	runAdminWrites(lost, formatNamedUserWrite("u", "dana", "dana", true, 0), `suspend_subject {subject: "dana"}`)
 	acceptDataLoss(own)
 	testutil.RequireNoError(t, replayHistory(lost, own))
@@ -95,7 +95,7 @@ func TestReplayLetsARestoredSuspensionOrThatOfAnotherSpellingFollowALostUser(t *
 		"reinstated variant":       {nil, []string{creation, variantSuspension, deletion, `reinstate_subject {subject: "Dana"}`}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			lost, own := newForkedHistories(t, tables.LatestFormat, func(f *statetest.Fixture) {
+			lost, own := newForkedHistories(t, migration.LatestFormat, func(f *statetest.Fixture) {
 				grantToAlice(f)
 				runAdminWrites(f, test.sharedWrites...)
 			})
@@ -129,7 +129,7 @@ func TestReplayRefusesEverySpellingOfALostUserThatWasSuspended(t *testing.T) {
 	} {
 		for sharedCount := range test.writes {
 			t.Run(fmt.Sprintf("%s with %d writes in the backup", name, sharedCount), func(t *testing.T) {
-				lost, own := newForkedHistories(t, tables.LatestFormat, func(f *statetest.Fixture) {
+				lost, own := newForkedHistories(t, migration.LatestFormat, func(f *statetest.Fixture) {
 					grantToAlice(f)
 					runAdminWrites(f, test.writes[:sharedCount]...)
 				})

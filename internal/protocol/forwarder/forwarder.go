@@ -15,7 +15,7 @@ import (
 	"polaris.example/grantd/internal/model/writekind"
 	"polaris.example/grantd/internal/protocol/clock"
 	"polaris.example/grantd/internal/state"
-	"polaris.example/grantd/internal/state/tables"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -87,7 +87,7 @@ func (f *Forwarder) AddWrites(now clock.Ticks, caller *wire.Caller, writes []*pb
 			RequestId:         requestID,
 			Caller:            caller,
 			Writes:            writes,
-			Format:            uint32(tables.LatestFormat),
+			Format:            uint32(migration.LatestFormat),
 		},
 		done:         done,
 		progressedAt: now,

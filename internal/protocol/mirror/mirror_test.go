@@ -14,7 +14,7 @@ import (
 	"polaris.example/grantd/internal/replica/hostclock"
 	"polaris.example/grantd/internal/state/feed"
 	"polaris.example/grantd/internal/state/index"
-	"polaris.example/grantd/internal/state/tables"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -77,7 +77,7 @@ func TestMirrorUsesOnlyASubleaseThatItCanTrust(t *testing.T) {
 		"ended":               {func(u *wire.FeedUpdate) { u.Sublease.DurationNanos = 0 }, CauseNoSublease},
 		"unreleased snapshot": {func(u *wire.FeedUpdate) { u.Sublease.ReleasedIndex-- }, CauseUnreleased},
 		"frozen agent":        {func(u *wire.FeedUpdate) { u.Sublease.AnchorAgeNanos = int64(time.Second) }, CauseClock},
-		"later format":        {func(u *wire.FeedUpdate) { u.ClusterFormat = uint32(tables.LatestFormat) + 1 }, CauseNoSnapshot},
+		"later format":        {func(u *wire.FeedUpdate) { u.ClusterFormat = uint32(migration.LatestFormat) + 1 }, CauseNoSnapshot},
 		"unknown change":      {func(u *wire.FeedUpdate) { u.Changes = [][]byte{nil} }, CauseNoSnapshot},
 	} {
 		m := newMirror(t, 1, func() clock.Reading { return clock.Reading{} })

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"polaris.example/grantd/internal/protocol/clock"
-	"polaris.example/grantd/internal/state/tables"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -41,7 +41,7 @@ type Peer struct {
 	// RelayRaftID is the voter through which the node asks for appends, or 0.
 	RelayRaftID uint64
 	// SupportedFormat is 0 until the first message.
-	SupportedFormat tables.Format
+	SupportedFormat migration.Format
 	// IsRefused is true if the latest message was dropped because of its SupportedFormat.
 	IsRefused bool
 	// ResourcesLow is true while the node is short of disk space or memory.

@@ -10,8 +10,8 @@ import (
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/statetest"
-	"polaris.example/grantd/internal/state/tables"
 )
 
 // applyBatch sequences and applies one copy of a batch. Its first untimedEntryCount entries have no clock.
@@ -77,7 +77,7 @@ func TestRepeatedBatchUndoesNoLaterReplacement(t *testing.T) {
 }
 
 func TestFormat3IgnoresOrderConstraints(t *testing.T) {
-	f := statetest.NewFixtureOfFormat(t, tables.Format3)
+	f := statetest.NewFixtureOfFormat(t, migration.Format3)
 	writes := []*pb.Write{f.NewGrant("alice", time.Hour), f.NewRevokeSubject("alice")}
 	applyBatch(f, writes, 1)
 	testutil.RequireEqual(t, "error of the grant", applyBatch(f, writes, 0)[0].GetError().GetReason(), "")

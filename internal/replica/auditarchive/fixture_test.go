@@ -21,8 +21,8 @@ import (
 	"polaris.example/grantd/internal/state"
 	"polaris.example/grantd/internal/state/audit"
 	"polaris.example/grantd/internal/state/kv"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/queries"
-	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/storage/memorykv"
 	"polaris.example/grantd/internal/wire"
 )
@@ -54,7 +54,7 @@ func newFixture(t testing.TB) *fixture {
 	f := &fixture{TB: t, source: rand.NewChaCha8([32]byte{1}), now: 1_800_000_000 * model.Time(time.Second)}
 	f.random = rand.New(f.source)
 	f.a, f.b = f.newVoter("a1", t.TempDir()), f.newVoter("b1", t.TempDir())
-	f.applyEntry(&wire.LogEntry{ClusterFormat: uint32(tables.LatestFormat), ColdStart: &wire.ColdStart{
+	f.applyEntry(&wire.LogEntry{ClusterFormat: uint32(migration.LatestFormat), ColdStart: &wire.ColdStart{
 		Members: []*wire.Member{{RaftId: 1, Node: "a1", Role: wire.Member_VOTER}}, Admins: []string{"admin"},
 		Nodes: []*pb.Node{{Name: "a1", Voter: true}, {Name: "b1", Voter: true}},
 	}})

@@ -20,7 +20,7 @@ type Context struct {
 	ClockFailure *apierror.Error
 	Caller       *wire.Caller
 	// ProposalFormat is the latest format of the replica that validated the write.
-	ProposalFormat tables.Format
+	ProposalFormat migration.Format
 	// position counts the entry's writes, and their additional records, from 1. Position 0 stands for the entry itself.
 	position int
 	// expansionStepCount is the entry's use of MaxExpansionStepCount.
@@ -63,7 +63,7 @@ func NewRecoveryContext(t *tables.Transaction, caller *wire.Caller) *Context {
 // BeginProposal precedes the writes of proposal.
 func (e *Context) BeginProposal(proposal *wire.Proposal) {
 	e.Caller = proposal.GetCaller()
-	e.ProposalFormat = tables.DecodeFormat(proposal.GetFormat())
+	e.ProposalFormat = migration.DecodeFormat(proposal.GetFormat())
 	e.call = nil
 }
 

@@ -8,8 +8,8 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/base/testutil"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/statetest"
-	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -39,9 +39,9 @@ func TestRemovalFromADeletedGroupMatchesNothing(t *testing.T) {
 // Earlier releases count every grant that ended in the write's log entry, and a retry must return what one of them returned.
 func TestReportOfARemovalFromBeforeFormat4EqualsThatOfEarlierReleases(t *testing.T) {
 	f := statetest.NewFormat1Fixture(t)
-	f.ApplyEntry(&wire.LogEntry{ClusterFormat: uint32(tables.Format2)})
+	f.ApplyEntry(&wire.LogEntry{ClusterFormat: uint32(migration.Format2)})
 	writes := []*pb.Write{f.NewRevoke(f.IssueGrant("alice", time.Hour)), f.NewRevokeSubject("alice")}
-	for _, format := range []tables.Format{tables.Format2, tables.Format3, tables.Format4} {
+	for _, format := range []migration.Format{migration.Format2, migration.Format3, migration.Format4} {
 		f.ApplyEntry(&wire.LogEntry{ClusterFormat: uint32(format)})
 		results := f.ApplyWrites("admin", writes...)
 		f.Machine.ReportRemovals(writes, results)

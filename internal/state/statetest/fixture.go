@@ -21,7 +21,7 @@ import (
 	"polaris.example/grantd/internal/state"
 	"polaris.example/grantd/internal/state/keyspace"
 	"polaris.example/grantd/internal/state/kv"
-	"polaris.example/grantd/internal/state/tables"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/storage/memorykv"
 	"polaris.example/grantd/internal/storage/pebblekv"
 	"polaris.example/grantd/internal/wire"
@@ -66,7 +66,7 @@ func NewFixtureOnStore(t testing.TB, store kv.Store) *Fixture {
 }
 
 func NewFirstEntry() *wire.LogEntry {
-	return &wire.LogEntry{ClusterFormat: uint32(tables.LatestFormat), ColdStart: &wire.ColdStart{
+	return &wire.LogEntry{ClusterFormat: uint32(migration.LatestFormat), ColdStart: &wire.ColdStart{
 		Members: []*wire.Member{{RaftId: 1, Node: "a1", Role: wire.Member_VOTER}},
 		Nodes:   []*pb.Node{NewNode("a1", true, 1), NewNode("b1", true, 2), NewNode("c9", false, 3)},
 		Admins:  []string{"admin"},
@@ -113,7 +113,7 @@ func (f *Fixture) NewEntry(caller *wire.Caller, writes ...*pb.Write) *wire.LogEn
 		}
 	}
 	if len(writes) > 0 {
-		entry.Proposals = []*wire.Proposal{{Caller: caller, Writes: writes, Format: uint32(tables.LatestFormat)}}
+		entry.Proposals = []*wire.Proposal{{Caller: caller, Writes: writes, Format: uint32(migration.LatestFormat)}}
 	}
 	return entry
 }
@@ -212,7 +212,7 @@ func NewFormat1Fixture(t *testing.T) *Fixture {
 }
 
 // NewFixtureOfFormat returns a cluster of format, in which "admin" and "auditor" have their roles.
-func NewFixtureOfFormat(t *testing.T, format tables.Format) *Fixture {
+func NewFixtureOfFormat(t *testing.T, format migration.Format) *Fixture {
 	f := NewFormat1Fixture(t)
 	f.RaiseFormat(format)
 	f.ExpectWrite("admin", f.NewAddRole("auditor", "auditor"), Succeeded)
@@ -220,7 +220,7 @@ func NewFixtureOfFormat(t *testing.T, format tables.Format) *Fixture {
 }
 
 // RaiseFormat completes an upgrade.
-func (f *Fixture) RaiseFormat(format tables.Format) {
+func (f *Fixture) RaiseFormat(format migration.Format) {
 	f.ApplyEntry(&wire.LogEntry{ClusterFormat: uint32(format)})
 }
 

@@ -53,7 +53,7 @@ func (f *WriteFactory) NewRevokeCertificate(serialNumber string) *pb.Write {
 
 func (f *Fixture) NewAcceptGrants() *pb.Write {
 	request := &pb.AcceptGrantsRequest{OperationId: f.NewID()}
-	request.RevocationsRepeated = f.Machine.GetSummary().GetClusterFormat() >= tables.Format4
+	request.RevocationsRepeated = f.Machine.GetSummary().GetClusterFormat() >= migration.Format4
 	return &pb.Write{Operation: &pb.Write_AcceptGrants{AcceptGrants: request}}
 }
 

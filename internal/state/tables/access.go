@@ -8,7 +8,7 @@ import (
 	"polaris.example/grantd/internal/wire"
 )
 
-func (l loader) loadAccess(format Format) *access.Policy {
+func (l loader) loadAccess(format migration.Format) *access.Policy {
 	policy := access.NewPolicy()
 	for _, prefix := range []byte{keyspace.PrefixRole, keyspace.PrefixGroupRole} {
 		l.scanPrefix([]byte{prefix}, func(key, value []byte) bool {

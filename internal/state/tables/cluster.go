@@ -15,7 +15,7 @@ func (t *Transaction) SetMembers(members []*wire.Member) {
 // recoveryKey holds the wire.Caller of the recovery certificate while the cluster is quarantined.
 var recoveryKey = []byte{keyspace.PrefixMetadata, 'r'}
 
-func (l loader) loadRecoveryCertificate(format Format) (serial, subject string) {
+func (l loader) loadRecoveryCertificate(format migration.Format) (serial, subject string) {
 	var caller wire.Caller
 	l.getValue(recoveryKey, &caller)
 	if !format.HasRule(migration.RecoveryMatchesSubject) {

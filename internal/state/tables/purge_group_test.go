@@ -8,6 +8,7 @@ import (
 	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/state"
 	"polaris.example/grantd/internal/state/keyspace"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/statetest"
 	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/storage/memorykv"
@@ -49,7 +50,7 @@ func TestPurgeDeletesTheAssignmentKeysOfADeletedGroup(t *testing.T) {
 
 func TestRiseToFormat3PurgesTheGroupsDeletedBefore(t *testing.T) {
 	f, entry := statetest.NewFixture(t), statetest.NewFirstEntry()
-	f.Store, entry.ClusterFormat = statetest.OpenStore(t, memorykv.NewVolume()), uint32(tables.Format2)
+	f.Store, entry.ClusterFormat = statetest.OpenStore(t, memorykv.NewVolume()), uint32(migration.Format2)
 	f.ReopenMachine(state.Options{})
 	f.ApplyEntry(entry)
 	for _, group := range []string{"a", "b", "c"} {
@@ -60,7 +61,7 @@ func TestRiseToFormat3PurgesTheGroupsDeletedBefore(t *testing.T) {
 	f.RunWrite("admin", `delete_group {group: "c"}`)
 	f.FinishPurge()
 	expectQuotaUsage(f, "lead", 3)
-	f.ApplyEntry(&wire.LogEntry{ClusterFormat: uint32(tables.Format3)})
+	f.ApplyEntry(&wire.LogEntry{ClusterFormat: uint32(migration.Format3)})
 	f.FinishPurge()
 	expectQuotaUsage(f, "lead", 1)
 }

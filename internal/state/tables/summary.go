@@ -8,6 +8,7 @@ import (
 	"polaris.example/grantd/internal/state/access"
 	"polaris.example/grantd/internal/state/auditlog"
 	"polaris.example/grantd/internal/state/feed"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -111,7 +112,7 @@ func (l loader) loadSummary() *Summary {
 		Membership:         membership,
 		Nodes:              record.Nodes,
 		Trust:              record,
-		Access:             l.loadAccess(DecodeFormat(progress.ClusterFormat)),
+		Access:             l.loadAccess(migration.DecodeFormat(progress.ClusterFormat)),
 		GrantsSuspended:    progress.SuspendedBeforeIndex != 0,
 		AccessChangedIndex: progress.AccessChangedIndex,
 		entitlements:       l.loadEntitlements(),

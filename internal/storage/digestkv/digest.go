@@ -17,11 +17,12 @@ import (
 
 	"polaris.example/grantd/internal/state/keyspace"
 	"polaris.example/grantd/internal/state/kv"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/wire"
 )
 
-// digestKey exists from tables.Format4 on. An earlier release would change the state without it.
+// digestKey exists from migration.Format4 on. An earlier release would change the state without it.
 var digestKey = []byte{keyspace.PrefixMetadata, 'd'}
 
 // excludedPrefixes are deleted by range. Covering them would make each such delete read all that it removes.
@@ -103,7 +104,7 @@ func scanContents(reader kv.Reader, splitKeys [][]byte, workerCount int) (total 
 // requiresDigest takes the value of tables.ProgressKey. The state machine reports one that cannot be decoded.
 func requiresDigest(encodedProgress []byte) bool {
 	var progress wire.StoredProgress
-	return progress.UnmarshalVT(encodedProgress) == nil && tables.DecodeFormat(progress.ClusterFormat) >= tables.Format4
+	return progress.UnmarshalVT(encodedProgress) == nil && migration.DecodeFormat(progress.ClusterFormat) >= migration.Format4
 }
 
 // compareDigest reports whether reader has a stored digest, and returns kv.ErrCorrupt unless that equals computed.

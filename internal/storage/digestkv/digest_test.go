@@ -7,6 +7,7 @@ import (
 
 	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/state/kv"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/storage/memorykv"
 	"polaris.example/grantd/internal/wire"
@@ -27,7 +28,7 @@ func commitChange(t *testing.T, store kv.Store, change func(kv.Batch)) {
 	testutil.RequireNoError(t, batch.Commit(false))
 }
 
-func commitFormat(t *testing.T, store kv.Store, format tables.Format) {
+func commitFormat(t *testing.T, store kv.Store, format migration.Format) {
 	progress, err := (&wire.StoredProgress{ClusterFormat: uint32(format)}).MarshalVT()
 	testutil.RequireNoError(t, err)
 	commitChange(t, store, func(batch kv.Batch) { batch.Set(tables.ProgressKey, progress) })
@@ -43,7 +44,7 @@ func TestIncrementalDigestEqualsAScan(t *testing.T) {
 		if step == 100 {
 			_, isStored, _ := base.Get(digestKey)
 			testutil.RequireEqual(t, "digest is stored below format 4", isStored, false)
-			commitFormat(t, store, tables.Format4)
+			commitFormat(t, store, migration.Format4)
 		}
 		batch := store.NewBatch()
 		for range random.IntN(8) {
@@ -81,7 +82,7 @@ func TestChangeThatBypassesTheDigestIsCorruption(t *testing.T) {
 		},
 	} {
 		base, store := openTestStores(t)
-		commitFormat(t, store, tables.Format4)
+		commitFormat(t, store, migration.Format4)
 		commitChange(t, store, func(batch kv.Batch) {
 			batch.Set([]byte("g1"), []byte("revoked"))
 			batch.Set([]byte("g2"), []byte("allowed"))

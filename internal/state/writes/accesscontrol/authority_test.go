@@ -11,8 +11,8 @@ import (
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/state"
 	"polaris.example/grantd/internal/state/access"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/statetest"
-	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -58,7 +58,7 @@ func TestRetirementLeavesNoTraceInFormat1(t *testing.T) {
 	sequence := f.Machine.GetSummary().GetLastAuditSequence()
 	f.ExpectWrite("admin", write, apierror.FailedPrecondition, "upgrade")
 	testutil.RequireEqual(t, "last audit sequence", f.Machine.GetSummary().GetLastAuditSequence(), sequence)
-	f.ApplyEntry(&wire.LogEntry{ClusterFormat: uint32(tables.Format2)})
+	f.ApplyEntry(&wire.LogEntry{ClusterFormat: uint32(migration.Format2)})
 	f.ExpectWrite("admin", write, statetest.Succeeded)
 }
 
@@ -71,7 +71,7 @@ func TestRecoverySerialOfAnotherSubjectIsRefused(t *testing.T) {
 		"raised in the quarantine": statetest.NewFormat1Fixture(t),
 	} {
 		f.ApplyEntry(statetest.NewDataLossEntry())
-		f.ApplyEntry(&wire.LogEntry{ClusterFormat: uint32(tables.Format2)})
+		f.ApplyEntry(&wire.LogEntry{ClusterFormat: uint32(migration.Format2)})
 		for range 2 {
 			policy := f.Machine.GetSummary().Access
 			testutil.RequireEqual(t, name+": the forged certificate is an admin", policy.HasRole(forged, access.RoleAdmin), false)

@@ -10,8 +10,8 @@ import (
 	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/state"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/statetest"
-	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -136,14 +136,14 @@ func TestIssuerBecomesTheAuthorOnlyByWidening(t *testing.T) {
 
 func TestEntitlementOfFormat2EndsOnlyForItsAuthor(t *testing.T) {
 	f := statetest.NewFormat1Fixture(t)
-	f.ApplyEntry(&wire.LogEntry{ClusterFormat: uint32(tables.Format2)})
+	f.ApplyEntry(&wire.LogEntry{ClusterFormat: uint32(migration.Format2)})
 	present := createAsLead(f, "a1", "")
 	testutil.RequireEqual(t, "author is stored", present.Author != nil, false)
 	f.RunWrite("author", authoredRequest)
 	setAuthor := func(e *pb.Entitlement) { e.Author = &pb.EntitlementAuthor{Subject: "admin"} }
 	f.ExpectWrite("other", f.NewUpdate(present, setAuthor), apierror.FailedPrecondition, "cluster format 3")
 
-	f.ApplyEntry(&wire.LogEntry{ClusterFormat: uint32(tables.Format3)})
+	f.ApplyEntry(&wire.LogEntry{ClusterFormat: uint32(migration.Format3)})
 	f.ExpectWrite("admin", f.NewUpdate(present, setAuthor), statetest.Succeeded)
 	f.AdvanceTime(time.Hour)
 	f.ExpectRefusal("author", apierror.FailedPrecondition, authoredRequest)
@@ -152,9 +152,9 @@ func TestEntitlementOfFormat2EndsOnlyForItsAuthor(t *testing.T) {
 
 func TestEntitlementOfFormat2NeedsItsAuthorsCredentialInFormat4(t *testing.T) {
 	f := statetest.NewFormat1Fixture(t)
-	f.ApplyEntry(&wire.LogEntry{ClusterFormat: uint32(tables.Format2)})
+	f.ApplyEntry(&wire.LogEntry{ClusterFormat: uint32(migration.Format2)})
 	present := createAsLead(f, "a1", "")
-	f.ApplyEntry(&wire.LogEntry{ClusterFormat: uint32(tables.Format4)})
+	f.ApplyEntry(&wire.LogEntry{ClusterFormat: uint32(migration.Format4)})
 	f.ExpectRefusal("bob", apierror.FailedPrecondition, authoredRequest)
 	f.ExpectWriteBy(newLead(f, "author", "a2"), f.NewUpdate(present, func(*pb.Entitlement) {}), statetest.Succeeded)
 	f.RunWrite("bob", authoredRequest)

@@ -10,8 +10,8 @@ import (
 	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/state"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/statetest"
-	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -38,15 +38,15 @@ func TestUpdateEndsTheAccessOfThoseWhoAreNoLongerRequesters(t *testing.T) {
 		newCallerInGroups("dana", "east"), newCallerInGroups("erin", "east", "west"),
 	}
 	for name, test := range map[string]struct {
-		requestFormat  tables.Format
+		requestFormat  migration.Format
 		editRequesters func(*pb.Principals)
 		endedSubjects  []string
 	}{
-		"subjects":         {tables.Format4, func(p *pb.Principals) { p.Subjects = nil }, []string{"alice"}},
-		"stored group":     {tables.Format4, func(p *pb.Principals) { p.StoredGroups = nil }, []string{"carol"}},
-		"credential group": {tables.Format4, func(p *pb.Principals) { p.Groups = []string{"west"} }, []string{"dana"}},
-		"unknown groups":   {tables.Format3, func(p *pb.Principals) { p.Groups = []string{"west"} }, nil},
-		"no group left":    {tables.Format3, func(p *pb.Principals) { p.Subjects, p.Groups = nil, nil }, []string{"alice", "dana", "erin"}},
+		"subjects":         {migration.Format4, func(p *pb.Principals) { p.Subjects = nil }, []string{"alice"}},
+		"stored group":     {migration.Format4, func(p *pb.Principals) { p.StoredGroups = nil }, []string{"carol"}},
+		"credential group": {migration.Format4, func(p *pb.Principals) { p.Groups = []string{"west"} }, []string{"dana"}},
+		"unknown groups":   {migration.Format3, func(p *pb.Principals) { p.Groups = []string{"west"} }, nil},
+		"no group left":    {migration.Format3, func(p *pb.Principals) { p.Subjects, p.Groups = nil, nil }, []string{"alice", "dana", "erin"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := statetest.NewFixtureOfFormat(t, test.requestFormat)
@@ -54,7 +54,7 @@ func TestUpdateEndsTheAccessOfThoseWhoAreNoLongerRequesters(t *testing.T) {
 			for _, caller := range callers {
 				f.ExpectWriteBy(caller, f.NewRequest("docs"), statetest.Succeeded)
 			}
-			f.RaiseFormat(tables.Format4)
+			f.RaiseFormat(migration.Format4)
 			f.ExpectWrite("admin", f.NewUpdate(present, func(e *pb.Entitlement) { test.editRequesters(e.Requesters) }), statetest.Succeeded)
 			for _, caller := range callers {
 				expected := pb.Reason_ALLOWED
@@ -68,8 +68,8 @@ func TestUpdateEndsTheAccessOfThoseWhoAreNoLongerRequesters(t *testing.T) {
 }
 
 func TestRemovalOfARequesterEndsNothingUnderAnotherEntitlementOrInFormat3(t *testing.T) {
-	for format, expected := range map[tables.Format]pb.AccessRequest_State{
-		tables.Format3: pb.AccessRequest_ACTIVE, tables.Format4: pb.AccessRequest_REVOKED,
+	for format, expected := range map[migration.Format]pb.AccessRequest_State{
+		migration.Format3: pb.AccessRequest_ACTIVE, migration.Format4: pb.AccessRequest_REVOKED,
 	} {
 		f := statetest.NewFixtureOfFormat(t, format)
 		present := f.ExpectWrite("admin", f.NewEntitlement("updated", 0), statetest.Succeeded).Entitlement

@@ -6,8 +6,8 @@ import (
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/statetest"
-	"polaris.example/grantd/internal/state/tables"
 )
 
 func requestWithCaseVariantApprovers(f *statetest.Fixture) *pb.AccessRequest {
@@ -35,6 +35,6 @@ func TestProvisionedUsersThatDifferInCaseApproveEachOther(t *testing.T) {
 }
 
 func TestFormat3ComparesApproversExactly(t *testing.T) {
-	f := statetest.NewFixtureOfFormat(t, tables.Format3)
+	f := statetest.NewFixtureOfFormat(t, migration.Format3)
 	f.ExpectWrite("Ann", f.NewApproval(requestWithCaseVariantApprovers(f)), statetest.Succeeded)
 }

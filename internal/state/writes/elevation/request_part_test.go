@@ -7,19 +7,19 @@ import (
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/statetest"
-	"polaris.example/grantd/internal/state/tables"
 )
 
 func TestRequestForAPartDefaultsToTheNarrowestPart(t *testing.T) {
 	for _, test := range []struct {
-		format             tables.Format
+		format             migration.Format
 		resource, expected string
 	}{
-		{tables.Format4, "db/orders/**", "write"},
-		{tables.Format4, "db/orders/1", "write"},
-		{tables.Format4, "db/users", "read"},
-		{tables.Format3, "db/orders/**", "read"},
+		{migration.Format4, "db/orders/**", "write"},
+		{migration.Format4, "db/orders/1", "write"},
+		{migration.Format4, "db/users", "read"},
+		{migration.Format3, "db/orders/**", "read"},
 	} {
 		f := statetest.NewFixtureOfFormat(t, test.format)
 		f.RunWrite("admin", `create_entitlement {entitlement {name: "db" requesters {subjects: "ann"} resource: "db/**" actions: "read"

@@ -7,8 +7,8 @@ import (
 	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/state"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/statetest"
-	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -40,7 +40,7 @@ func TestRepeatedDeniedExtensionExtendsTheRunningGrant(t *testing.T) {
 // A replica of the second release applies the same log until the format rises.
 func TestFormat2KeepsItsRulesForSetsRepetitionsAndDeletedGroups(t *testing.T) {
 	f := statetest.NewFormat1Fixture(t)
-	f.ApplyEntry(&wire.LogEntry{ClusterFormat: uint32(tables.Format2)})
+	f.ApplyEntry(&wire.LogEntry{ClusterFormat: uint32(migration.Format2)})
 	creation := f.ParseWrite(`put_action_set {name: "viewer" actions: "read" create_only: true}`)
 	statetest.RequireReason(t, state.CheckFormat(f.Machine.GetSummary(), creation), apierror.FailedPrecondition,
 		"create_only needs cluster format 3")
@@ -61,7 +61,7 @@ func TestFormat2KeepsItsRulesForSetsRepetitionsAndDeletedGroups(t *testing.T) {
 
 func TestFormat2ReportsASupersededExtensionAsRevoked(t *testing.T) {
 	f := statetest.NewFormat1Fixture(t)
-	f.ApplyEntry(&wire.LogEntry{ClusterFormat: uint32(tables.Format2)})
+	f.ApplyEntry(&wire.LogEntry{ClusterFormat: uint32(migration.Format2)})
 	f.RunWrite("admin", `create_entitlement {entitlement {name: "db" requesters {subjects: "carol"} resource: "db" actions: "read"
 		required_approvals: 1 approvers {subjects: "bob"}}}`)
 	firstID := f.RunWrite("carol", `request_access {entitlement: "db" justification: "incident" ttl {seconds: 300}}`).Request.RequestId

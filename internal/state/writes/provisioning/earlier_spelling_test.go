@@ -8,21 +8,21 @@ import (
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/state"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/statetest"
-	"polaris.example/grantd/internal/state/tables"
 )
 
 const namedUserFormat = `put_directory_entry {entry {kind: USER entry_id: %q name: %[1]q target: %[1]q active: true}}`
 
 func TestOffboardingFindsEverySpellingFromFormat3WithOrWithoutARestart(t *testing.T) {
 	const userCount = 200
-	f := statetest.NewFixtureOfFormat(t, tables.Format3)
+	f := statetest.NewFixtureOfFormat(t, migration.Format3)
 	for index := range userCount {
 		f.RunWrite("admin", namedUserFormat, fmt.Sprint("dana", index))
 		f.IssueGrant(fmt.Sprint("Dana", index), time.Hour)
 		f.IssueGrant(fmt.Sprint("DANA", index), time.Hour)
 	}
-	f.RaiseFormat(tables.Format4)
+	f.RaiseFormat(migration.Format4)
 	for index := range userCount {
 		if index == userCount/2 {
 			f.ReopenMachine(state.Options{})
@@ -35,7 +35,7 @@ func TestOffboardingFindsEverySpellingFromFormat3WithOrWithoutARestart(t *testin
 }
 
 func TestOffboardingEndsTheRequestOfAnotherSpellingFromFormat3(t *testing.T) {
-	f := statetest.NewFixtureOfFormat(t, tables.Format3)
+	f := statetest.NewFixtureOfFormat(t, migration.Format3)
 	f.RunWrite("admin", namedUserFormat, "dana")
 	f.RunWrite("admin", `create_entitlement {entitlement {name: "docs" resource: "docs/**" actions: "read"
 		requesters {subjects: ["Dana", "DANA", "Erin"]} approvers {subjects: "bob"} required_approvals: 1}}`)
@@ -43,7 +43,7 @@ func TestOffboardingEndsTheRequestOfAnotherSpellingFromFormat3(t *testing.T) {
 		return f.ExpectWrite(subject, f.NewRequest("docs"), statetest.Succeeded).Request
 	}
 	earlier, unrelated, ofKnownSpelling := requestAccess("Dana"), requestAccess("Erin"), requestAccess("DANA")
-	f.RaiseFormat(tables.Format4)
+	f.RaiseFormat(migration.Format4)
 	f.IssueGrant("DANA", time.Hour)
 	f.ExpectState(earlier, pb.AccessRequest_PENDING)
 

@@ -5,8 +5,8 @@ import (
 
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/state"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/statetest"
-	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -42,12 +42,12 @@ func TestAppointmentByAnAdminNeedsNoRole(t *testing.T) {
 
 func TestGroupProvisionedInFormat2NeedsTheRoleFromFormat3(t *testing.T) {
 	f := statetest.NewFormat1Fixture(t)
-	f.ApplyEntry(&wire.LogEntry{ClusterFormat: uint32(tables.Format2)})
+	f.ApplyEntry(&wire.LogEntry{ClusterFormat: uint32(migration.Format2)})
 	f.RunWrite("admin", `add_role {subject: "scim" role: "provisioner"}`)
 	f.RunWrite("scim", `create_group {group: "g0" admins {subjects: "scim"}}`)
 	f.RunWrite("scim", statetest.PutGroupFormat, 0)
 	f.RunWrite("admin", `remove_role {subject: "scim" role: "provisioner"}`)
 	f.RunWrite("scim", addMemberFormat, "g0")
-	f.ApplyEntry(&wire.LogEntry{ClusterFormat: uint32(tables.Format3)})
+	f.ApplyEntry(&wire.LogEntry{ClusterFormat: uint32(migration.Format3)})
 	f.ExpectRefusal("scim", apierror.PermissionDenied, addMemberFormat, "g0")
 }

@@ -8,8 +8,8 @@ import (
 	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/state"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/statetest"
-	"polaris.example/grantd/internal/state/tables"
 )
 
 // In these tests, a person's credentials have another letter case than the provider's userName.
@@ -89,11 +89,11 @@ func TestFormerSpellingSuspendsNoActiveUser(t *testing.T) {
 }
 
 func TestSpellingOfAUserThatFormat3DeletedIsAReuse(t *testing.T) {
-	f := statetest.NewFixtureOfFormat(t, tables.Format3)
+	f := statetest.NewFixtureOfFormat(t, migration.Format3)
 	f.RunWrite("admin", `add_role {subject: "fay" role: "admin"}`)
 	putActiveUser(f, "u1", "leaver", "Fay", 0)
 	f.RunWrite("admin", `deprovision {kind: USER entry_id: "u1"}`)
-	f.RaiseFormat(tables.Format4)
+	f.RaiseFormat(migration.Format4)
 	putActiveUser(f, "u2", "new-hire", "fay", 0)
 	testutil.RequireEqual(t, "role count", len(f.Machine.GetSummary().Access.ListBindings("fay")), 0)
 }
