@@ -17,7 +17,7 @@ import (
 // every write that was acknowledged before the call, and all that it had applied is released.
 func (r *Replica) ReadAsAdmin(ctx context.Context, caller *wire.Caller) error {
 	return r.Read(ctx, caller, func(reader *queries.Reader, _ model.Interval) error {
-		if !reader.GetSummary().Access.HasRole(caller, access.RoleAdmin) {
+		if !reader.GetSummary().Access.IsAuthorized(caller, access.CreateBackup, access.Cluster) {
 			return apierror.New(apierror.PermissionDenied, "a backup requires the admin role")
 		}
 		return nil

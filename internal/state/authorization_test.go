@@ -222,13 +222,28 @@ func TestRoleChangeAppliesToTheNextWrite(t *testing.T) {
 	statetest.RequireReason(t, apierror.FromProto(results[0].Error), statetest.Succeeded)
 	statetest.RequireReason(t, apierror.FromProto(results[1].Error), apierror.FailedPrecondition, "last admin")
 	statetest.RequireReason(t, apierror.FromProto(results[2].Error), apierror.InvalidArgument, `"root"`, "admin, auditor, checker")
-	testutil.RequireEqual(t, "role in the earlier summary", before.HasRole(statetest.NewCaller("bob"), access.RoleAdmin), false)
+	testutil.RequireEqual(
+		t,
+		"role in the earlier summary",
+		before.IsAuthorized(statetest.NewCaller("bob"), access.AddRole, access.Cluster),
+		false,
+	)
 
 	f.ReopenMachine(state.Options{})
 	f.ExpectWrite("admin", f.NewGrant("x", time.Hour), apierror.PermissionDenied)
-	access := f.Machine.GetSummary().Access
-	testutil.RequireEqual(t, "an admin checks any subject", access.CanCheckAnySubject(statetest.NewCaller("bob")), true)
-	testutil.RequireEqual(t, "an auditor checks any subject", access.CanCheckAnySubject(statetest.NewCaller("auditor")), false)
+	policy := f.Machine.GetSummary().Access
+	testutil.RequireEqual(
+		t,
+		"an admin checks any subject",
+		policy.IsAuthorized(statetest.NewCaller("bob"), access.CheckAnySubject, access.Cluster),
+		true,
+	)
+	testutil.RequireEqual(
+		t,
+		"an auditor checks any subject",
+		policy.IsAuthorized(statetest.NewCaller("auditor"), access.CheckAnySubject, access.Cluster),
+		false,
+	)
 }
 
 func TestCredentialIsJudgedByIntervalOrFloor(t *testing.T) {
@@ -260,9 +275,9 @@ func TestCredentialIsJudgedByIntervalOrFloor(t *testing.T) {
 
 func TestAuthenticateDoesNotAllocate(t *testing.T) {
 	f := statetest.NewFixture(t)
-	access, caller := f.Machine.GetSummary().Access, statetest.NewCaller("checker")
+	policy, caller := f.Machine.GetSummary().Access, statetest.NewCaller("checker")
 	testutil.RequireEqual(t, "allocations", testing.AllocsPerRun(10, func() {
-		if access.Authenticate(caller, f.GetInterval()) != nil || !access.CanCheckAnySubject(caller) {
+		if policy.Authenticate(caller, f.GetInterval()) != nil || !policy.IsAuthorized(caller, access.CheckAnySubject, access.Cluster) {
 			t.Fatal("the checker was refused")
 		}
 	}), 0)

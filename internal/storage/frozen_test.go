@@ -102,8 +102,13 @@ func verifyFixture(t *testing.T, directory string, format migration.Format) {
 	testutil.RequireEqual(t, "member", summary.Membership.Members[0].RaftId, 7)
 	testutil.RequireEqual(t, "peer address", summary.Nodes[0].PeerAddress, "a1:7402")
 	policy := summary.Access
-	testutil.RequireEqual(t, "subject's role", policy.HasRole(newFrozenCaller("gateway"), access.RoleChecker), true)
-	testutil.RequireEqual(t, "group's role", policy.HasRole(&wire.Caller{Groups: []string{"security"}}, access.RoleAuditor), true)
+	testutil.RequireEqual(t, "subject's role", policy.IsAuthorized(newFrozenCaller("gateway"), access.CheckAnySubject, access.Cluster), true)
+	testutil.RequireEqual(
+		t,
+		"group's role",
+		policy.IsAuthorized(&wire.Caller{Groups: []string{"security"}}, access.ReadAnyRecord, access.Cluster),
+		true,
+	)
 	stolen := newFrozenCaller("admin")
 	stolen.CertificateSerial = "bad"
 	for _, caller := range []*wire.Caller{stolen, newFrozenCaller("suspended")} {

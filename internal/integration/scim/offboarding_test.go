@@ -20,7 +20,7 @@ func (f *fixture) expectAuditorRole(userName string, expected bool) {
 	testutil.RequireEqual(
 		f.T,
 		"role of "+userName,
-		f.machine.GetSummary().Access.HasRole(newCaller("user:"+userName), access.RoleAuditor),
+		f.machine.GetSummary().Access.IsAuthorized(newCaller("user:"+userName), access.ReadAnyRecord, access.Cluster),
 		expected,
 	)
 }

@@ -63,9 +63,9 @@ func (v *AccessHistory) findAccess(caller *wire.Caller, readIndex uint64) (acces
 
 type checkRights struct{ isAuthenticated, canCheckAnySubject bool }
 
-func getCheckRights(access *access.Policy, caller *wire.Caller) checkRights {
-	if access.AuthenticateByFloor(caller, model.MinTime) != nil {
+func getCheckRights(policy *access.Policy, caller *wire.Caller) checkRights {
+	if policy.AuthenticateByFloor(caller, model.MinTime) != nil {
 		return checkRights{}
 	}
-	return checkRights{isAuthenticated: true, canCheckAnySubject: access.CanCheckAnySubject(caller)}
+	return checkRights{isAuthenticated: true, canCheckAnySubject: policy.IsAuthorized(caller, access.CheckAnySubject, access.Cluster)}
 }

@@ -7,6 +7,7 @@ import (
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/protocol/check/freshness"
+	"polaris.example/grantd/internal/state/access"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -27,7 +28,10 @@ func (v *View) GetCallerRights(caller *wire.Caller) CallerRights {
 	if policy == nil || !getCheckRights(policy, caller).isAuthenticated {
 		return CallerRights{}
 	}
-	return CallerRights{Generation: v.accessGeneration, CanCheckAnySubject: policy.CanCheckAnySubject(caller)}
+	return CallerRights{
+		Generation:         v.accessGeneration,
+		CanCheckAnySubject: policy.IsAuthorized(caller, access.CheckAnySubject, access.Cluster),
+	}
 }
 
 // authorizeCaller returns the rights of the caller of batch under proof, or its refusal. If it returns neither, it has set batch.Wait.
@@ -47,7 +51,10 @@ func (v *View) authorizeCaller(batch *Batch, proof *freshness.Proof, cached Call
 	if failure := policy.Authenticate(batch.Caller, proof.Interval); failure != nil {
 		return CallerRights{}, failure
 	}
-	return CallerRights{Generation: v.accessGeneration, CanCheckAnySubject: policy.CanCheckAnySubject(batch.Caller)}, nil
+	return CallerRights{
+		Generation:         v.accessGeneration,
+		CanCheckAnySubject: policy.IsAuthorized(batch.Caller, access.CheckAnySubject, access.Cluster),
+	}, nil
 }
 
 // isWithinValidity is the part of authentication that CallerRights cannot cache.

@@ -63,12 +63,12 @@ func (s *Subscription) Authorize(summary *tables.Summary) *apierror.Error {
 		return failure
 	}
 	for _, pattern := range s.scope {
-		if !summary.Access.CoversScope(s.caller, access.RoleAgent, pattern) {
+		if !summary.Access.IsAuthorized(s.caller, access.CopyCheckIndex, pattern) {
 			return apierror.NewForField(apierror.PermissionDenied, "scope", "%s needs the role %q with a scope that covers %s",
 				model.Quote(s.caller.GetSubject()), access.RoleAgent, model.Quote(pattern.Text))
 		}
 	}
-	return summary.Access.RequireRole(s.caller, access.RoleChecker, "answer checks locally")
+	return summary.Access.Authorize(s.caller, access.CheckLocally, access.Cluster)
 }
 
 // BuildUpdate returns the next message for offer, or nil. If hasMore, call it again once that is sent.

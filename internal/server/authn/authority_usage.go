@@ -101,7 +101,7 @@ func (t *TrustStore) ListAuthorities(policy *access.Policy, caller *wire.Caller)
 			Subjects: current.trusted[index].Subjects, Groups: current.trusted[index].Groups,
 			IdleDuration: durationpb.New(time.Since(last.time)), Certificate: certificate.Raw,
 		}
-		if policy.HasRole(caller, access.RoleAdmin) {
+		if policy.IsAuthorized(caller, access.ReadLastCaller, access.Cluster) {
 			status.LastCaller = last.subject
 		}
 		statuses = append(statuses, status)

@@ -112,8 +112,8 @@ func TestTokenGroupLacksTheRolesOfACertificateGroup(t *testing.T) {
 	policy := access.NewPolicy()
 	policy.AddRole(access.Principal{Name: "sre", IsGroup: true}, access.RoleAdmin, nil)
 	policy.AddRole(access.Principal{Name: "oidc:sre", IsGroup: true}, access.RoleAuditor, nil)
-	testutil.RequireEqual(t, "the role of the certificates' group", policy.HasRole(caller, access.RoleAdmin), false)
-	testutil.RequireEqual(t, "the role of the tokens' group", policy.HasRole(caller, access.RoleAuditor), true)
+	testutil.RequireEqual(t, "the role of the certificates' group", policy.IsAuthorized(caller, access.AddRole, access.Cluster), false)
+	testutil.RequireEqual(t, "the role of the tokens' group", policy.IsAuthorized(caller, access.ReadAnyRecord, access.Cluster), true)
 }
 
 func TestOktaAddressMustBeTheLogin(t *testing.T) {

@@ -99,7 +99,7 @@ func (s *service) proposeWrites(
 ) ([]*pb.WriteResult, error) {
 	summary := s.Replica.GetSummary()
 	hasStarted := model.Time(caller.GetNotBeforeUnixNanos()) <= summary.Floor
-	if hasStarted && (summary.Access.HasRole(caller, access.RoleIssuer) || summary.Access.HasRole(caller, access.RoleProvisioner)) {
+	if hasStarted && summary.Access.IsAuthorized(caller, access.ExceedRefusalLimit, access.Cluster) {
 		return s.Replica.Write(ctx, caller, writes)
 	}
 	key := refusalKey{caller.GetSubject(), class}

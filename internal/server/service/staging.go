@@ -4,7 +4,6 @@ import (
 	"context"
 
 	pb "polaris.example/grantd/api/grantdv1"
-	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/pki"
 	"polaris.example/grantd/internal/protocol/trustsync"
@@ -21,9 +20,8 @@ func (s *service) StageNode(ctx context.Context, request *pb.StageNodeRequest) (
 		return nil, err
 	}
 	policy := backend.GetSummary().Access
-	if !policy.HasRole(caller, access.RoleAdmin) {
-		return nil, apierror.New(apierror.PermissionDenied,
-			"%s needs the role %q to replace a node", model.Quote(caller.GetSubject()), access.RoleAdmin)
+	if refusal := policy.Authorize(caller, access.ReplaceNode, access.Cluster); refusal != nil {
+		return nil, refusal
 	}
 	status := backend.GetStatus()
 	statement := trustsync.FormatStageStatement(status.GetClusterId(), request)

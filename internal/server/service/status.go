@@ -46,7 +46,7 @@ func (s *service) GetStatus(ctx context.Context, request *pb.GetStatusRequest) (
 		return withholdDetails(status), nil
 	}
 	status.Authorities = s.Trust.ListAuthorities(policy, caller)
-	if isStaging || policy.HasRole(caller, access.RoleAuditor) {
+	if isStaging || policy.IsAuthorized(caller, access.ReadSettings, access.Cluster) {
 		status.Settings = s.Settings
 	}
 	return status, nil

@@ -71,7 +71,10 @@ func (s *stream) authorizeCaller(ctx context.Context, policy *access.Policy) (ri
 	caller, failure := s.credentials.IdentifyCaller(ctx)
 	if failure == nil {
 		failure = policy.Authenticate(caller, s.interval)
-		rights = callerRights{subject: caller.GetSubject(), canCheckAnySubject: policy.CanCheckAnySubject(caller)}
+		rights = callerRights{
+			subject:            caller.GetSubject(),
+			canCheckAnySubject: policy.IsAuthorized(caller, access.CheckAnySubject, access.Cluster),
+		}
 	}
 	if failure == nil && s.foreignCount > 0 && !rights.canCheckAnySubject {
 		failure = errForeignSubject

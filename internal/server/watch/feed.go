@@ -131,7 +131,7 @@ func (f *feedState) authorizeCaller(caller *wire.Caller) *apierror.Error {
 	if failure != nil {
 		return failure
 	}
-	return f.access.AuthorizeWatch(caller)
+	return f.access.Authorize(caller, access.WatchChanges, access.Cluster)
 }
 
 // feed reads released changes once for all watchers of a replica. It never waits for one.

@@ -11,6 +11,7 @@ import (
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/server/admission"
 	"polaris.example/grantd/internal/server/authn"
+	"polaris.example/grantd/internal/state/access"
 	"polaris.example/grantd/internal/state/queries"
 )
 
@@ -170,7 +171,7 @@ func (w *watcher) sendStoredPage(ctx context.Context, selectLimit func(end queri
 	var page *Page
 	var byteCount int
 	err := w.hub.ReadForCaller(ctx, caller, func(reader *queries.Reader, _ model.Interval) error {
-		if failure := reader.GetSummary().Access.AuthorizeWatch(caller); failure != nil {
+		if failure := reader.GetSummary().Access.Authorize(caller, access.WatchChanges, access.Cluster); failure != nil {
 			return failure
 		}
 		limit := selectLimit(queries.GetEndCursor(reader.GetSummary()))

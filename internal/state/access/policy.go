@@ -141,24 +141,6 @@ func (p *Policy) IsCredentialValid(caller *wire.Caller, instant model.Time) bool
 		) && !p.Tokens.IsTokenRevoked(caller.GetTokenId()) && !p.Tokens.precedesTokenCutoff(caller)
 }
 
-// HasRole reports whether caller or one of its groups has role, or RoleAdmin. The recovery certificate has every role.
-func (p *Policy) HasRole(caller *wire.Caller, role Role) bool {
-	sufficient := roleSet(1<<role | 1<<RoleAdmin)
-	return p.rolesBySubject.getValue(caller.GetSubject())&sufficient != 0 || p.IsRecoveryCaller(caller) ||
-		slices.ContainsFunc(caller.GetGroups(), func(group string) bool { return p.rolesByGroup.getValue(group)&sufficient != 0 })
-}
-
-// CanCheckAnySubject reports whether caller may check subjects other than itself.
-func (p *Policy) CanCheckAnySubject(caller *wire.Caller) bool { return p.HasRole(caller, RoleChecker) }
-
-// RequireRole refuses a caller without role. action completes the error message.
-func (p *Policy) RequireRole(caller *wire.Caller, role Role, action string) *apierror.Error {
-	if p.HasRole(caller, role) {
-		return nil
-	}
-	return apierror.New(apierror.PermissionDenied, "%s needs the role %q to %s", model.Quote(caller.GetSubject()), role, action)
-}
-
 // CheckNotLastAdmin requires an admin beside subjects and temporaryAdmin, which may be empty.
 // It counts no groups, because the cluster cannot know that one has members.
 func (p *Policy) CheckNotLastAdmin(subjects []string, temporaryAdmin string) *apierror.Error {
@@ -185,14 +167,6 @@ func (p *Policy) IsAuthorityRetired(keyFingerprint []byte) bool {
 // IsAnyAuthorityRetired reports whether one of keyFingerprints is that of a retired authority.
 func (p *Policy) IsAnyAuthorityRetired(keyFingerprints [][]byte) bool {
 	return slices.ContainsFunc(keyFingerprints, p.IsAuthorityRetired)
-}
-
-// AuthorizeWatch accepts a caller that may receive every change.
-func (p *Policy) AuthorizeWatch(caller *wire.Caller) *apierror.Error {
-	if p.HasRole(caller, RoleAuditor) {
-		return nil
-	}
-	return p.RequireRole(caller, RoleChecker, "watch changes")
 }
 
 // IsQuarantined reports whether only the recovery certificate is accepted.

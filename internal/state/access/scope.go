@@ -33,12 +33,3 @@ func (p *Policy) FindScope(caller *wire.Caller, role Role, pattern model.Pattern
 	}
 	return best, bestPrincipal
 }
-
-// CoversScope reports whether caller is an admin, or has role with one scope that covers all of pattern.
-func (p *Policy) CoversScope(caller *wire.Caller, role Role, pattern model.Pattern) bool {
-	if p.HasRole(caller, RoleAdmin) {
-		return true
-	}
-	scope, _ := p.FindScope(caller, role, pattern)
-	return scope != nil
-}

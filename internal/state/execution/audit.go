@@ -95,7 +95,7 @@ func (e *Context) admitAuditEvent(event *pb.AuditEvent) bool {
 	e.HasNoEffect = false
 	isRepeatable := hasNoEffect || event.Write.GetRevokeSubject() != nil
 	if !isRepeatable || !e.HasRule(migration.RefusalsHaveAuditQuota) ||
-		event.ErrorReason == "" && e.Summary.Access.HasRole(e.Caller, access.RoleAdmin) {
+		event.ErrorReason == "" && e.IsAuthorized(access.ExceedQuota, access.Cluster) {
 		return true
 	}
 	// A replay skips a removal only if the audit log shows that an earlier replay has executed it, even without effect.
@@ -113,7 +113,7 @@ func (e *Context) admitAuditEvent(event *pb.AuditEvent) bool {
 // CheckAuditQuota bounds a repeatable write that cannot be omitted, because Apply does not know whether it changed anything.
 func (e *Context) CheckAuditQuota() *apierror.Error {
 	renewal, isExhausted := e.GetAuditChain().FindQuotaRenewal(e.Caller.GetSubject(), e.Summary.Floor)
-	if !isExhausted || e.Summary.Access.HasRole(e.Caller, access.RoleAdmin) {
+	if !isExhausted || e.IsAuthorized(access.ExceedQuota, access.Cluster) {
 		return nil
 	}
 	return apierror.New(apierror.LimitExceeded,

@@ -137,11 +137,12 @@ func (e *Context) RecordRemoval(removal *pb.Removal) {
 	e.Outcome.Result.Removal = removal
 }
 
-// RequireAdminOrProvisioner accepts either role. Its refusal names only the admin role, because a provisioner is a program.
-// action completes the error message.
-func (e *Context) RequireAdminOrProvisioner(action string) *apierror.Error {
-	if e.Summary.Access.HasRole(e.Caller, access.RoleProvisioner) {
-		return nil
-	}
-	return e.Summary.Access.RequireRole(e.Caller, access.RoleAdmin, action)
+// Authorize is access.Policy.Authorize for the caller of the current write.
+func (e *Context) Authorize(verb *access.Verb, resource model.Pattern) *apierror.Error {
+	return e.Summary.Access.Authorize(e.Caller, verb, resource)
+}
+
+// IsAuthorized is access.Policy.IsAuthorized for the caller of the current write.
+func (e *Context) IsAuthorized(verb *access.Verb, resource model.Pattern) bool {
+	return e.Summary.Access.IsAuthorized(e.Caller, verb, resource)
 }

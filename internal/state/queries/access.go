@@ -16,7 +16,7 @@ import (
 // ListRoles returns role bindings sorted by subject and role, and then those of groups. Anyone may list their own.
 func (r *Reader) ListRoles(caller *wire.Caller, request *pb.ListRolesRequest) (*pb.ListRolesResponse, error) {
 	if request.GetSubject() != caller.GetSubject() {
-		if refusal := r.summary.Access.RequireRole(caller, access.RoleAuditor, "list the roles of other subjects"); refusal != nil {
+		if refusal := r.summary.Access.Authorize(caller, access.ListAnyRoles, access.Cluster); refusal != nil {
 			return nil, r.finishQuery(0, refusal)
 		}
 	}
@@ -59,7 +59,7 @@ func (r *Reader) ListSuspendedSubjects(
 	caller *wire.Caller,
 	request *pb.ListSuspendedSubjectsRequest,
 ) (*pb.ListSuspendedSubjectsResponse, error) {
-	if err := r.finishQuery(0, r.summary.Access.RequireRole(caller, access.RoleAuditor, "list suspended subjects")); err != nil {
+	if err := r.finishQuery(0, r.summary.Access.Authorize(caller, access.ListSuspendedSubjects, access.Cluster)); err != nil {
 		return nil, err
 	}
 	selected, nextToken, refusal := selectPage(r.summary.Access.ListSuspendedSubjects(), request, describeName)
@@ -71,7 +71,7 @@ func (r *Reader) ListRevokedCertificates(
 	caller *wire.Caller,
 	request *pb.ListRevokedCertificatesRequest,
 ) (*pb.ListRevokedCertificatesResponse, error) {
-	if err := r.finishQuery(0, r.summary.Access.RequireRole(caller, access.RoleAuditor, "list revoked certificates")); err != nil {
+	if err := r.finishQuery(0, r.summary.Access.Authorize(caller, access.ListRevokedCertificates, access.Cluster)); err != nil {
 		return nil, err
 	}
 	selected, nextToken, refusal := selectPage(r.summary.Access.ListRevokedSerialNumbers(), request, describeName)
@@ -85,5 +85,5 @@ func (r *Reader) resolveListedCaller(caller *wire.Caller, field, subject string)
 		return caller, nil
 	}
 	return &wire.Caller{Subject: subject},
-		cmp.Or(model.ValidateSubject(field, subject), r.summary.Access.RequireRole(caller, access.RoleAuditor, "list what another subject has"))
+		cmp.Or(model.ValidateSubject(field, subject), r.summary.Access.Authorize(caller, access.ListAsAnySubject, access.Cluster))
 }

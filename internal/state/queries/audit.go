@@ -76,13 +76,13 @@ func newAuditQuery(policy *access.Policy, caller *wire.Caller, request *pb.Query
 		failure = cmp.Or(failure, validation.ValidateStoredName(validation.GroupField, request.GetGroup()))
 	}
 	query := auditlog.Query{Request: request, Subject: request.GetSubject(), PageSize: pageSize}
-	query.IsRestricted = !policy.HasRole(caller, access.RoleAuditor)
+	query.IsRestricted = !policy.IsAuthorized(caller, access.ReadAnyAuditEvents, access.Cluster)
 	if query.IsRestricted {
 		// After a restore has lowered the floor, a former user's record can have a later time than the reuse.
 		query.MinIndex = policy.GetReuse(caller.GetSubject()).Index + 1
 		query.Subject = cmp.Or(query.Subject, caller.GetSubject())
 		if query.Subject != caller.GetSubject() {
-			failure = cmp.Or(failure, policy.RequireRole(caller, access.RoleAuditor, "read the audit events of other subjects"))
+			failure = cmp.Or(failure, policy.Authorize(caller, access.ReadAnyAuditEvents, access.Cluster))
 		}
 	}
 	return query, failure
@@ -90,7 +90,7 @@ func newAuditQuery(policy *access.Policy, caller *wire.Caller, request *pb.Query
 
 // ExportAudit returns one page of whole records, oldest first.
 func (r *Reader) ExportAudit(caller *wire.Caller, request *pb.ExportAuditRequest) (*pb.ExportAuditResponse, error) {
-	if refusal := r.summary.Access.RequireRole(caller, access.RoleAuditor, "export the audit log"); refusal != nil {
+	if refusal := r.summary.Access.Authorize(caller, access.ExportAudit, access.Cluster); refusal != nil {
 		return nil, r.finishQuery(0, refusal)
 	}
 	log := r.OpenAuditLog()

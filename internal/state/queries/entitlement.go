@@ -73,6 +73,6 @@ func (r *Reader) isInScope(caller *wire.Caller, candidate entity.Entitlement, sc
 // coversParts reports whether the issuer scopes of caller cover every part of candidate.
 func (r *Reader) coversParts(caller *wire.Caller, candidate entity.Entitlement) bool {
 	return !slices.ContainsFunc(candidate.ListParts(), func(part *pb.ResourceAccess) bool {
-		return !r.summary.Access.CoversScope(caller, access.RoleIssuer, entity.GetPartPattern(part))
+		return !r.summary.Access.IsAuthorized(caller, access.ManageResource, entity.GetPartPattern(part))
 	})
 }

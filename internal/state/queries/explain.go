@@ -66,10 +66,10 @@ func newExplainer(r *Reader, caller *wire.Caller, query model.Query, interval mo
 }
 
 func authorizeExplanation(r *Reader, caller *wire.Caller, subject string) *apierror.Error {
-	if subject == caller.GetSubject() || r.isAuditor(caller) {
+	if subject == caller.GetSubject() {
 		return nil
 	}
-	return r.summary.Access.RequireRole(caller, access.RoleChecker, "explain a check of another subject")
+	return r.summary.Access.Authorize(caller, access.ExplainAnyCheck, access.Cluster)
 }
 
 // ExplainCheck decides a check and lists the grants of the subject and its groups that cover

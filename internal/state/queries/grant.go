@@ -161,12 +161,12 @@ func (r *Reader) authorizeFilter(caller *wire.Caller, request *pb.ListGrantsRequ
 		return filter, refusal
 	case r.isAuditor(caller), filter.subject == caller.GetSubject():
 	case request.GetGroup() != "" && r.canSeeGroupGrants(caller, request.GetGroup()):
-	case r.summary.Access.HasRole(caller, access.RoleIssuer) && !request.GetIncludeInherited(): // An issuer may not read memberships.
+	case r.summary.Access.IsAuthorized(caller, access.ListIssuedGrants, access.Cluster) && !request.GetIncludeInherited(): // An issuer may not read memberships.
 		filter.issuer = caller
 	case filter.subject == "":
 		filter.subject = caller.GetSubject()
 	default:
-		return filter, r.summary.Access.RequireRole(caller, access.RoleAuditor, "list the grants of other subjects")
+		return filter, r.summary.Access.Authorize(caller, access.ListAnyGrants, access.Cluster)
 	}
 	return filter, nil
 }
@@ -195,7 +195,7 @@ func (r *Reader) matchesActions(snapshot *index.Snapshot, g entity.Grant, reques
 // isInIssuerScope takes grantFilter.issuer.
 func (r *Reader) isInIssuerScope(g entity.Grant, issuer *wire.Caller) bool {
 	return issuer == nil || g.Subject == issuer.GetSubject() ||
-		g.MemberOf == "" && r.summary.Access.CoversScope(issuer, access.RoleIssuer, g.GetPattern())
+		g.MemberOf == "" && r.summary.Access.IsAuthorized(issuer, access.ManageResource, g.GetPattern())
 }
 
 // walkCandidates yields, in ID order, a superset of the grants above after that

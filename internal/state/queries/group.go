@@ -37,11 +37,10 @@ func (r *Reader) authorizeGroupList(caller *wire.Caller, request *pb.ListGroupsR
 	switch {
 	case request.GetAdministrator() != "":
 		return r.resolveListedCaller(caller, "administrator", request.Administrator)
-	case r.summary.Access.HasRole(caller, access.RoleIssuer),
-		r.view.Groups.IsAdministrator(caller, r.view.Groups.GetGroup(request.GetGroup())):
+	case r.view.Groups.IsAdministrator(caller, r.view.Groups.GetGroup(request.GetGroup())):
 		return nil, nil
 	default:
-		return nil, r.summary.Access.RequireRole(caller, access.RoleAuditor, "list groups other than those that it administers")
+		return nil, r.summary.Access.Authorize(caller, access.ListAnyGroups, access.Cluster)
 	}
 }
 
@@ -122,7 +121,7 @@ func (f membershipFilter) matchesRecord(g entity.Grant) bool {
 func (r *Reader) canListMemberships(caller *wire.Caller, member, group string) bool {
 	memberGroup, isGroup := model.ParseGroupKey(member)
 	return member == caller.GetSubject() || r.isAuditor(caller) ||
-		member+group != "" && r.summary.Access.HasRole(caller, access.RoleProvisioner) ||
+		member+group != "" && r.summary.Access.IsAuthorized(caller, access.ListFilteredMemberships, access.Cluster) ||
 		r.view.Groups.IsAdministrator(
 			caller,
 			r.view.Groups.GetGroup(group),
@@ -135,7 +134,7 @@ func (r *Reader) authorizeMembershipList(caller *wire.Caller, request *pb.ListMe
 		request.GetIncludeInherited() && request.GetMemberGroup() != "" && r.canSeeGroupGrants(caller, request.MemberGroup) {
 		return nil
 	}
-	return r.summary.Access.RequireRole(caller, access.RoleAuditor, "list the memberships of other subjects and groups")
+	return r.summary.Access.Authorize(caller, access.ListAnyMemberships, access.Cluster)
 }
 
 // walkMembershipCandidates yields, in ID order, a superset of the memberships that match filter.

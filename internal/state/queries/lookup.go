@@ -36,7 +36,7 @@ func listSubjects(
 	if refusal := cmp.Or(
 		model.ValidateResourcePath("resource", query.Resource),
 		validateLookupAction(query.Action, request.GetAllGrants()),
-		r.summary.Access.RequireRole(caller, access.RoleAuditor, "list the subjects that have access"),
+		r.summary.Access.Authorize(caller, access.ListSubjects, access.Cluster),
 	); refusal != nil {
 		return nil, r.finishQuery(0, refusal)
 	}
@@ -127,7 +127,7 @@ func listResources(
 		model.ValidateResourcePattern("within", within), model.ValidateSegmentWildcards("within", within),
 	)
 	if subject != caller.GetSubject() {
-		refusal = cmp.Or(refusal, r.summary.Access.RequireRole(caller, access.RoleAuditor, "list the resources of another subject"))
+		refusal = cmp.Or(refusal, r.summary.Access.Authorize(caller, access.ListAnyResources, access.Cluster))
 	}
 	if refusal != nil {
 		return nil, r.finishQuery(0, refusal)

@@ -17,7 +17,7 @@ func (r *Reader) ListPeople(caller *wire.Caller, request *pb.ListPeopleRequest) 
 		refusal = cmp.Or(refusal, model.ValidateSubject("subject", subject))
 	}
 	if subject != caller.GetSubject() {
-		refusal = cmp.Or(refusal, r.summary.Access.RequireRole(caller, access.RoleAuditor, "list other people"))
+		refusal = cmp.Or(refusal, r.summary.Access.Authorize(caller, access.ListAnyPeople, access.Cluster))
 	}
 	if refusal != nil {
 		return nil, r.finishQuery(0, refusal)

@@ -31,10 +31,7 @@ func (r *Reader) ListDirectoryEntries(
 	request *pb.ListDirectoryEntriesRequest,
 ) (*pb.ListDirectoryEntriesResponse, error) {
 	pageSize, refusal := resolvePageSize(request.GetPageSize())
-	refusal = cmp.Or(refusal, validateEntryFilter(request))
-	if !r.isAuditor(caller) {
-		refusal = cmp.Or(refusal, r.summary.Access.RequireRole(caller, access.RoleProvisioner, "read the directory"))
-	}
+	refusal = cmp.Or(refusal, validateEntryFilter(request), r.summary.Access.Authorize(caller, access.ReadDirectory, access.Cluster))
 	if refusal != nil {
 		return nil, r.finishQuery(0, refusal)
 	}

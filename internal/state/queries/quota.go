@@ -14,7 +14,7 @@ func (r *Reader) ListQuotas(caller *wire.Caller, request *pb.ListQuotasRequest) 
 	pageSize, refusal := resolvePageSize(request.GetPageSize())
 	refusal = cmp.Or(refusal, validateFilters(request.GetSubject(), ""))
 	if request.GetSubject() != caller.GetSubject() {
-		refusal = cmp.Or(refusal, r.summary.Access.RequireRole(caller, access.RoleAuditor, "list the quotas of other subjects"))
+		refusal = cmp.Or(refusal, r.summary.Access.Authorize(caller, access.ListAnyQuotas, access.Cluster))
 	}
 	if refusal != nil {
 		return nil, r.finishQuery(0, refusal)

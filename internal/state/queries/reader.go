@@ -76,7 +76,7 @@ func (r *Reader) observeGrant(g entity.Grant) uint64 {
 }
 
 func (r *Reader) isAuditor(caller *wire.Caller) bool {
-	return r.summary.Access.HasRole(caller, access.RoleAuditor)
+	return r.summary.Access.IsAuthorized(caller, access.ReadAnyRecord, access.Cluster)
 }
 
 // SetYield makes the queries of r call yield after each slice of their work. yield may block. If it returns an error, so does the query.

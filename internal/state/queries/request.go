@@ -56,7 +56,7 @@ func (r *Reader) ListRequests(caller *wire.Caller, request *pb.ListRequestsReque
 		after, refusal = validation.ParseRequestID("page_token", request.GetPageToken())
 	}
 	if request.GetScope() == pb.ListRequestsRequest_ALL {
-		refusal = cmp.Or(refusal, r.summary.Access.RequireRole(caller, access.RoleAuditor, "list all requests"))
+		refusal = cmp.Or(refusal, r.summary.Access.Authorize(caller, access.ListAnyRequests, access.Cluster))
 		if request.GetSubject() != "" {
 			refusal = apierror.NewInvalid("subject", "cannot be combined with the scope ALL")
 		}

@@ -69,7 +69,7 @@ func GetEndCursor(summary *tables.Summary) Cursor {
 // ReadChanges returns a bounded number of the events from cursor toward limit,
 // and the cursor after them. Neither may be beyond the Reader's end cursor.
 // Changes precede expiries, so no grant expires before it is created. The result
-// is shared between watchers: the caller authorizes each with AuthorizeWatch.
+// is shared between watchers: the caller authorizes each for access.WatchChanges.
 func (r *Reader) ReadChanges(cursor, limit Cursor) ([]*pb.WatchEvent, Cursor, error) {
 	if refusal := cmp.Or(r.checkCursor(cursor), r.checkCursor(limit)); refusal != nil {
 		return nil, cursor, r.finishQuery(0, refusal)

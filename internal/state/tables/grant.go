@@ -81,7 +81,7 @@ func (t GrantTable) IsHeldBy(g entity.Grant, subject string) bool {
 // CanSeeGrant shows an auditor every grant, an issuer those in its scopes, and anyone their own and those delegated from them.
 func (t GrantTable) CanSeeGrant(caller *wire.Caller, g entity.Grant) bool {
 	policy := t.view.Summary.Access
-	return policy.HasRole(caller, access.RoleAuditor) || policy.CoversScope(caller, access.RoleIssuer, g.GetPattern()) ||
+	return policy.IsAuthorized(caller, access.ReadGrant, g.GetPattern()) ||
 		t.IsHeldBy(g, caller.GetSubject()) &&
 			(!t.view.HasRule(migration.ReuseHidesFormerGrants) || !policy.IsBeforeReuse(g.ID, caller.GetSubject()))
 }
@@ -102,7 +102,7 @@ func (t GrantTable) FindPermittedGrant(
 	switch {
 	case exists && isPermitted(result):
 		return result, nil
-	case !t.view.Summary.Access.HasRole(caller, access.RoleAuditor):
+	case !t.view.Summary.Access.IsAuthorized(caller, access.ReadAnyRecord, access.Cluster):
 		failure = apierror.NewForField(apierror.PermissionDenied, field, "grant %s does not exist or does not belong to %s", id,
 			model.Quote(caller.GetSubject()))
 	case exists:

@@ -122,7 +122,7 @@ func (t GrantTable) recordGrantKey(shape *wire.StoredShapes_Shape, id model.ID) 
 
 // CheckIssuerShape refuses a pattern whose shape is new to a grantee that has MaxShapeCountPerIssuer from the caller. An admin is exempt.
 func (t GrantTable) CheckIssuerShape(caller *wire.Caller, grantee string, pattern model.Pattern) *apierror.Error {
-	if !pattern.HasWildcards || t.view.Summary.Access.HasRole(caller, access.RoleAdmin) {
+	if !pattern.HasWildcards || t.view.Summary.Access.IsAuthorized(caller, access.ExceedIssuerLimits, access.Cluster) {
 		return nil
 	}
 	stored, shapeCount := t.getShapes(keyspace.NewListing(keyspace.ListingOfShapes, grantee)), 0

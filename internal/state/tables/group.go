@@ -37,7 +37,7 @@ func (t GroupTable) FindLiveGroup(field, name string) (*pb.Group, *apierror.Erro
 
 // IsAdministrator reports whether caller is an admin, or one of the administrators of group.
 func (t GroupTable) IsAdministrator(caller *wire.Caller, group *pb.Group) bool {
-	return t.view.Summary.Access.HasRole(caller, access.RoleAdmin) || t.IsListedAdministrator(caller, group)
+	return t.view.Summary.Access.IsAuthorized(caller, access.AdministerAnyGroup, access.Cluster) || t.IsListedAdministrator(caller, group)
 }
 
 // RequireAdministrator tells only an administrator whether the group exists.

@@ -18,7 +18,7 @@ func (t *Transaction) RecordCreatorAppointment(group string, isByAdmin bool) {
 // isFormerProvisioner reports whether caller made itself an administrator of group through a role that it no longer has.
 func (t GroupTable) isFormerProvisioner(caller *wire.Caller, group *pb.Group) bool {
 	if caller.GetSubject() != group.Creator || !t.view.HasRule(migration.CreatorsNeedProvisionerRole) ||
-		t.view.Summary.Access.HasRole(caller, access.RoleProvisioner) {
+		t.view.Summary.Access.IsAuthorized(caller, access.CreateGroup, access.Cluster) {
 		return false
 	}
 	var appointment wire.StoredCreatorAppointment

@@ -45,7 +45,8 @@ func (s *Summary) GetDefaultQuota() *pb.QuotaAmount {
 
 func (s *Summary) getDefaultQuotaOf(subject string) *pb.QuotaAmount {
 	limit := s.GetDefaultQuota()
-	if s.HasRule(migration.ProvisionersHaveLargerQuota) && s.Access.HasRole(&wire.Caller{Subject: subject}, access.RoleProvisioner) {
+	if s.HasRule(migration.ProvisionersHaveLargerQuota) &&
+		s.Access.IsAuthorized(&wire.Caller{Subject: subject}, access.UseLargerQuota, access.Cluster) {
 		limit.GrantCount *= provisionerQuotaFactor
 		limit.SizeBytes *= provisionerQuotaFactor
 	}

@@ -73,7 +73,7 @@ func (t RequestTable) FindVisibleRequest(caller *wire.Caller, text string) (enti
 	}
 	q, exists := t.FindRequest(id)
 	subject := caller.GetSubject()
-	isAuditor := t.view.Summary.Access.HasRole(caller, access.RoleAuditor)
+	isAuditor := t.view.Summary.Access.IsAuthorized(caller, access.ReadAnyRecord, access.Cluster)
 	switch {
 	case exists && (isAuditor || t.IsRequestedBy(q, subject) || t.IsApprovedBy(q, subject) || t.IsApprover(caller, q)):
 		return q, nil

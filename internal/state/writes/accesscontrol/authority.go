@@ -48,7 +48,7 @@ func (o retireAuthorityOperation) FindFormat5Feature() string {
 }
 
 func (o retireAuthorityOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
-	if refusal := e.Summary.Access.RequireRole(e.Caller, access.RoleAdmin, "retire an authority"); refusal != nil {
+	if refusal := e.Authorize(access.RetireAuthority, access.Cluster); refusal != nil {
 		return refusal
 	}
 	fingerprint, _ := parseKeyFingerprint("key_fingerprint", o.KeyFingerprint)

@@ -29,7 +29,7 @@ func (o recordAuthorityScopesOperation) ValidateRequest() *apierror.Error {
 }
 
 func (o recordAuthorityScopesOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
-	if refusal := e.Summary.Access.RequireRole(e.Caller, access.RoleAdmin, "record scopes"); refusal != nil && !e.Caller.GetIsNode() {
+	if refusal := e.Authorize(access.RecordAuthorityScopes, access.Cluster); refusal != nil {
 		return refusal
 	}
 	if !e.Summary.HasVoter(o.Node) {

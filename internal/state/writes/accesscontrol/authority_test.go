@@ -74,8 +74,13 @@ func TestRecoverySerialOfAnotherSubjectIsRefused(t *testing.T) {
 		f.ApplyEntry(&wire.LogEntry{ClusterFormat: uint32(migration.Format2)})
 		for range 2 {
 			policy := f.Machine.GetSummary().Access
-			testutil.RequireEqual(t, name+": the forged certificate is an admin", policy.HasRole(forged, access.RoleAdmin), false)
-			testutil.RequireEqual(t, name+": the recovery certificate is an admin", policy.HasRole(statetest.RecoveryCaller, access.RoleAdmin), true)
+			testutil.RequireEqual(t, name+": the forged certificate is an admin", policy.IsAuthorized(forged, access.AddRole, access.Cluster), false)
+			testutil.RequireEqual(
+				t,
+				name+": the recovery certificate is an admin",
+				policy.IsAuthorized(statetest.RecoveryCaller, access.AddRole, access.Cluster),
+				true,
+			)
 			f.ReopenMachine(state.Options{})
 		}
 	}

@@ -93,7 +93,7 @@ func (o revokeCertificateOperation) FindFormat4Feature() string {
 
 func (o revokeCertificateOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
 	serialNumber, failure := o.parseRevokedName()
-	if refusal := cmp.Or(failure, e.Summary.Access.RequireRole(e.Caller, access.RoleAdmin, "revoke a certificate")); refusal != nil {
+	if refusal := cmp.Or(failure, e.Authorize(access.RevokeCertificate, access.Cluster)); refusal != nil {
 		return refusal
 	}
 	e.RecordRemoval(&pb.Removal{Matched: !e.Summary.Access.IsCertificateRevoked(serialNumber)})

@@ -48,7 +48,7 @@ func (o addRoleOperation) ValidateRequest() *apierror.Error {
 func (o addRoleOperation) FindFormat2Feature() string { return findFormat2Role(o.RoleRequest) }
 
 func (o addRoleOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
-	if refusal := e.Summary.Access.RequireRole(e.Caller, access.RoleAdmin, "add a role"); refusal != nil {
+	if refusal := e.Authorize(access.AddRole, access.Cluster); refusal != nil {
 		return refusal
 	}
 	role, _ := access.ParseRole(o.Role)
@@ -75,7 +75,7 @@ func (o removeRoleOperation) ValidateRequest() *apierror.Error {
 func (o removeRoleOperation) FindFormat2Feature() string { return findFormat2Role(o.RoleRequest) }
 
 func (o removeRoleOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
-	if refusal := e.Summary.Access.RequireRole(e.Caller, access.RoleAdmin, "remove a role"); refusal != nil {
+	if refusal := e.Authorize(access.RemoveRole, access.Cluster); refusal != nil {
 		return refusal
 	}
 	role, _ := access.ParseRole(o.Role)

@@ -26,7 +26,7 @@ func (o revokeTokenOperation) ValidateRequest() *apierror.Error {
 
 func (o revokeTokenOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
 	policy, subject := e.Summary.Access, e.Caller.GetSubject()
-	if refusal := policy.RequireRole(e.Caller, access.RoleAdmin, "revoke a token that it does not present"); refusal != nil {
+	if refusal := policy.Authorize(e.Caller, access.RevokeAnyToken, access.Cluster); refusal != nil {
 		if o.TokenId != e.Caller.GetTokenId() {
 			return refusal
 		}

@@ -44,7 +44,7 @@ func (o migrateDelegationsOperation) ValidateRequest() (failure *apierror.Error)
 // ExecuteWrite skips a grant that no longer exists or already has its sets, so a new leader can repeat the migration.
 // The change lists the actions that the delegations lose at once, which ends their sessions.
 func (o migrateDelegationsOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
-	if refusal := e.Summary.Access.RequireRole(e.Caller, access.RoleAdmin, "migrate delegations"); refusal != nil && !e.Caller.GetIsNode() {
+	if refusal := e.Authorize(access.MigrateDelegations, access.Cluster); refusal != nil {
 		return refusal
 	}
 	for position, delegation := range o.Delegations {

@@ -118,7 +118,7 @@ func (o putActionSetOperation) checkPrecondition(current *wire.StoredActionSet) 
 
 // ExecuteWrite needs an admin: a new action reaches every resource on which the set is granted.
 func (o putActionSetOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
-	if refusal := e.Summary.Access.RequireRole(e.Caller, access.RoleAdmin, "change an action set"); refusal != nil {
+	if refusal := e.Authorize(access.ChangeActionSet, access.Cluster); refusal != nil {
 		return refusal
 	}
 	current := e.ActionSets.GetSet(o.Name)
@@ -148,7 +148,7 @@ func (o removeActionsOperation) ValidateProposal() *apierror.Error {
 }
 
 func (o removeActionsOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
-	refusal := e.Summary.Access.RequireRole(e.Caller, access.RoleAdmin, "change an action set")
+	refusal := e.Authorize(access.ChangeActionSet, access.Cluster)
 	if refusal = cmp.Or(refusal, e.ActionSets.CheckNames("name", []string{o.Name})); refusal != nil {
 		return refusal
 	}
@@ -177,7 +177,7 @@ func (o deleteActionSetOperation) ValidateRequest() *apierror.Error {
 }
 
 func (o deleteActionSetOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
-	refusal := e.Summary.Access.RequireRole(e.Caller, access.RoleAdmin, "delete an action set")
+	refusal := e.Authorize(access.DeleteActionSet, access.Cluster)
 	refusal = cmp.Or(refusal, e.ActionSets.CheckNames("name", []string{o.Name}))
 	if refusal == nil {
 		storeActionSet(e, o.Name, &wire.StoredActionSet{Deleted: true})

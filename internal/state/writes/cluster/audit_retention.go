@@ -47,7 +47,7 @@ func validateAuditBounds(fieldPrefix string, maxAge *durationpb.Duration, maxByt
 }
 
 func (o setAuditRetentionOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
-	if refusal := e.Summary.Access.RequireRole(e.Caller, access.RoleAdmin, "set the audit log's retention"); refusal != nil {
+	if refusal := e.Authorize(access.SetAuditRetention, access.Cluster); refusal != nil {
 		return refusal
 	}
 	e.GetAuditChain().SetRetention(o.Retention)

@@ -80,7 +80,7 @@ func (op acceptGrantsOperation) FindFormat4Feature() string {
 }
 
 func (op acceptGrantsOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
-	if refusal := e.Summary.Access.RequireRole(e.Caller, access.RoleAdmin, "accept suspended grants"); refusal != nil {
+	if refusal := e.Authorize(access.AcceptGrants, access.Cluster); refusal != nil {
 		return refusal
 	}
 	if e.Summary.GrantsSuspended {

@@ -73,7 +73,7 @@ func validateKeys(field string, keys [][]byte) *apierror.Error {
 
 // ExecuteWrite keeps the set of voters fixed: the quorum sizes and the fault model depend on it.
 func (o putNodeOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
-	if refusal := e.Summary.Access.RequireRole(e.Caller, access.RoleAdmin, "change a node"); refusal != nil {
+	if refusal := e.Authorize(access.ChangeNode, access.Cluster); refusal != nil {
 		return refusal
 	}
 	nodes := slices.Clone(e.Summary.Nodes)
@@ -215,7 +215,7 @@ func (o removeNodeOperation) ValidateRequest() *apierror.Error {
 }
 
 func (o removeNodeOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
-	if refusal := e.Summary.Access.RequireRole(e.Caller, access.RoleAdmin, "remove a node"); refusal != nil {
+	if refusal := e.Authorize(access.RemoveNode, access.Cluster); refusal != nil {
 		return refusal
 	}
 	position := findNodeIndex(e.Summary.Nodes, o.Name)

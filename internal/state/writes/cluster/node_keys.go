@@ -23,7 +23,7 @@ func (o reportNodeKeysOperation) ValidateRequest() *apierror.Error {
 }
 
 func (o reportNodeKeysOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
-	if refusal := e.Summary.Access.RequireRole(e.Caller, access.RoleAdmin, "report a node's keys"); refusal != nil && !e.Caller.GetIsNode() {
+	if refusal := e.Authorize(access.ReportNodeKeys, access.Cluster); refusal != nil {
 		return refusal
 	}
 	record := e.Summary.Trust

@@ -35,8 +35,12 @@ func TestLaterColdStartReplacesOnlyTheMembers(t *testing.T) {
 	summary := f.ApplyEntry(&wire.LogEntry{ColdStart: &wire.ColdStart{Members: members, Admins: []string{"unprivileged"}}}).Summary
 	statetest.RequireSameMessage(t, summary.Membership, &wire.Membership{Index: summary.Index, Members: members})
 	testutil.RequireEqual(t, "node count", len(summary.Nodes), 3)
-	testutil.RequireEqual(t, "the second entry added an admin", summary.Access.HasRole(statetest.NewCaller("unprivileged"), access.RoleAdmin),
-		false)
+	testutil.RequireEqual(
+		t,
+		"the second entry added an admin",
+		summary.Access.IsAuthorized(statetest.NewCaller("unprivileged"), access.AddRole, access.Cluster),
+		false,
+	)
 	testutil.RequireEqual(t, "GrantsSuspended", summary.GrantsSuspended, false)
 }
 

@@ -67,7 +67,7 @@ func (o acceptTimeOperation) compareClocks() *apierror.Error {
 }
 
 func (o acceptTimeOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
-	if refusal := e.Summary.Access.RequireRole(e.Caller, access.RoleAdmin, "accept a step of the time"); refusal != nil {
+	if refusal := e.Authorize(access.AcceptTime, access.Cluster); refusal != nil {
 		return refusal
 	}
 	acceptedTime := model.TimeFromProto(o.Time)

@@ -13,6 +13,7 @@ import (
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/state/access"
 	"polaris.example/grantd/internal/state/entity"
 	"polaris.example/grantd/internal/state/execution"
 	"polaris.example/grantd/internal/state/migration"
@@ -145,7 +146,7 @@ func defineEntitlement(
 func (o createEntitlementOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
 	e.Change.Resource = o.Entitlement.Resource
 	created, refusal := defineEntitlement(e, entity.Entitlement{ID: e.NewGrantID()}, o.Entitlement)
-	if refusal = cmp.Or(grants.RequireIssuerRole(e, "create an entitlement"), refusal); refusal != nil {
+	if refusal = cmp.Or(grants.AuthorizeIssuerVerb(e, access.CreateEntitlement), refusal); refusal != nil {
 		return refusal
 	}
 	if refusal := checkOutlastsToken(e, created); refusal != nil {
@@ -190,9 +191,9 @@ func (o revokeEntitlementOperation) ValidateRequest() *apierror.Error {
 }
 
 // findEntitlementAsIssuer returns an entitlement that the caller may change, and decides whether
-// that is a security event. action completes the error message.
-func findEntitlementAsIssuer(e *execution.Context, reference, action string) (entity.Entitlement, *apierror.Error) {
-	if refusal := grants.RequireIssuerRole(e, action); refusal != nil {
+// that is a security event.
+func findEntitlementAsIssuer(e *execution.Context, reference string, verb *access.Verb) (entity.Entitlement, *apierror.Error) {
+	if refusal := grants.AuthorizeIssuerVerb(e, verb); refusal != nil {
 		return entity.Entitlement{}, refusal
 	}
 	target, exists := e.Summary.FindEntitlement(reference)
@@ -210,7 +211,7 @@ func findEntitlementAsIssuer(e *execution.Context, reference, action string) (en
 
 // ExecuteWrite revokes the entitlement's root. Pending requests end because their entitlement no longer exists.
 func (o revokeEntitlementOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
-	target, refusal := findEntitlementAsIssuer(e, o.Entitlement, "revoke an entitlement")
+	target, refusal := findEntitlementAsIssuer(e, o.Entitlement, access.RevokeEntitlement)
 	if refusal != nil {
 		return refusal
 	}

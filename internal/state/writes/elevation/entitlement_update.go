@@ -6,6 +6,7 @@ import (
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/state/access"
 	"polaris.example/grantd/internal/state/entity"
 	"polaris.example/grantd/internal/state/execution"
 	"polaris.example/grantd/internal/state/migration"
@@ -41,7 +42,7 @@ func (o updateEntitlementOperation) FindFormat3Feature() string {
 // ExecuteWrite does not touch the root, so the only running access that it changes is that of the requesters whom it removes.
 func (o updateEntitlementOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
 	e.Change.Resource = o.Entitlement.Resource
-	previous, refusal := findEntitlementAsIssuer(e, o.Entitlement.EntitlementId, "update an entitlement")
+	previous, refusal := findEntitlementAsIssuer(e, o.Entitlement.EntitlementId, access.UpdateEntitlement)
 	if refusal != nil {
 		return refusal
 	}

@@ -33,7 +33,7 @@ func (o recordNotificationOperation) ValidateRequest() *apierror.Error {
 }
 
 func (o recordNotificationOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
-	if refusal := e.Summary.Access.RequireRole(e.Caller, access.RoleAdmin, "record a notification"); refusal != nil && !e.Caller.GetIsNode() {
+	if refusal := e.Authorize(access.RecordNotification, access.Cluster); refusal != nil {
 		return refusal
 	}
 	id, _ := entity.RequestIDKind.ParseID(o.RequestId)

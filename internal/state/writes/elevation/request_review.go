@@ -178,7 +178,7 @@ func (o denyRequestOperation) ExecuteWrite(e *execution.Context) *apierror.Error
 		return refusal
 	}
 	refusal = checkPending(q)
-	if !e.Summary.Access.HasRole(e.Caller, access.RoleAdmin) {
+	if !e.IsAuthorized(access.DenyAnyRequest, access.Cluster) {
 		refusal = cmp.Or(refusal, requireApprover(e, q))
 	}
 	if refusal != nil {
@@ -202,7 +202,7 @@ func NewCancelRequest(request *pb.ReviewRequest) execution.Operation {
 func (o cancelRequestOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
 	q, refusal := o.findTarget(e)
 	if refusal == nil && q.Requester != e.Caller.GetSubject() {
-		refusal = e.Summary.Access.RequireRole(e.Caller, access.RoleAdmin, "cancel the request of another subject")
+		refusal = e.Authorize(access.CancelAnyRequest, access.Cluster)
 	}
 	if refusal != nil {
 		return refusal

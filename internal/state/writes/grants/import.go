@@ -51,7 +51,7 @@ func AdmitImport(e *execution.Context, request tables.ImportedRequest) *apierror
 	if options == nil {
 		return nil
 	}
-	if refusal := e.Summary.Access.RequireRole(e.Caller, access.RoleAdmin, "import"); refusal != nil {
+	if refusal := e.Authorize(access.ImportRecords, access.Cluster); refusal != nil {
 		return refusal
 	}
 	key, grantee := tables.NewImportKey(request)
@@ -80,7 +80,7 @@ func AdmitImport(e *execution.Context, request tables.ImportedRequest) *apierror
 // PreferAlreadyImported replaces the refusal of an unexpired row that was imported before the cause of that refusal arose.
 func PreferAlreadyImported(e *execution.Context, request tables.ImportedRequest, refusal *apierror.Error) *apierror.Error {
 	if request.GetImportOptions() == nil || !e.HasRule(migration.RepeatedImportsAreReported) ||
-		!e.Summary.Access.HasRole(e.Caller, access.RoleAdmin) ||
+		!e.IsAuthorized(access.ImportRecords, access.Cluster) ||
 		model.TimeFromProto(request.GetExpiresAt()) <= e.Summary.Floor {
 		return refusal
 	}

@@ -64,7 +64,7 @@ func (o recordImportOperation) validateMembership() *apierror.Error {
 }
 
 func (o recordImportOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
-	if refusal := e.Summary.Access.RequireRole(e.Caller, access.RoleAdmin, "import"); refusal != nil {
+	if refusal := e.Authorize(access.ImportRecords, access.Cluster); refusal != nil {
 		return refusal
 	}
 	e.RaiseImportHorizon(model.TimeFromProto(o.LastExpiresAt))

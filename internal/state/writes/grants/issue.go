@@ -6,6 +6,7 @@ import (
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/state/access"
 	"polaris.example/grantd/internal/state/entity"
 	"polaris.example/grantd/internal/state/execution"
 	"polaris.example/grantd/internal/state/tables"
@@ -121,7 +122,7 @@ func (o grantOperation) FindFormat2Feature() string { return findGrantFeature(o)
 
 func (o grantOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
 	if refusal := cmp.Or(
-		RequireIssuerRole(e, "issue a root grant"),
+		AuthorizeIssuerVerb(e, access.IssueGrant),
 		checkGrantee(e, o, tables.MaxIssuedShapeCount),
 		e.ActionSets.CheckNames(validation.ActionSetsField, o.ActionSets),
 		e.CheckActionsAreNoSets("actions", o.Actions),

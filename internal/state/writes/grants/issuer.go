@@ -17,7 +17,7 @@ import (
 // It returns the principal whose issuer role permits this, or nil for an admin.
 func AuthorizeIssuer(policy *access.Policy, caller *wire.Caller, pattern model.Pattern, ttl time.Duration, ttlField string,
 ) (*pb.Principals, *apierror.Error) {
-	if policy.HasRole(caller, access.RoleAdmin) {
+	if policy.IsAuthorized(caller, access.ExceedIssuerLimits, access.Cluster) {
 		return nil, nil
 	}
 	switch scope, principal := policy.FindScope(caller, access.RoleIssuer, pattern); {
@@ -34,12 +34,13 @@ func AuthorizeIssuer(policy *access.Policy, caller *wire.Caller, pattern model.P
 	}
 }
 
-// RequireIssuerRole refuses a caller that is neither an admin nor an issuer of any scope.
-func RequireIssuerRole(e *execution.Context, action string) *apierror.Error {
-	if !e.Summary.Access.HasRole(e.Caller, access.RoleIssuer) && !e.HasRule(migration.RefusalNamesIssuerRole) {
-		return e.Summary.Access.RequireRole(e.Caller, access.RoleAdmin, action)
+// AuthorizeIssuerVerb is Context.Authorize for a verb of the issuer role. Earlier cluster formats name the admin role in the refusal.
+func AuthorizeIssuerVerb(e *execution.Context, verb *access.Verb) *apierror.Error {
+	refusal := e.Authorize(verb, access.Cluster)
+	if refusal != nil && !e.HasRule(migration.RefusalNamesIssuerRole) {
+		return verb.NewRefusal(e.Caller, access.RoleAdmin)
 	}
-	return e.Summary.Access.RequireRole(e.Caller, access.RoleIssuer, action)
+	return refusal
 }
 
 // authorizeEnd accepts a caller that may issue access to pattern until ExpiresAt. An issuer's max_ttl counts

@@ -86,7 +86,7 @@ func (o renewOperation) findTarget(e *execution.Context) (entity.Grant, *apierro
 	switch {
 	case refusal != nil:
 		return target, refusal
-	case !isDelegator(target, subject) && !e.Summary.Access.CoversScope(e.Caller, access.RoleIssuer, target.GetPattern()):
+	case !isDelegator(target, subject) && !e.IsAuthorized(access.ManageResource, target.GetPattern()):
 		return target, apierror.NewForField(apierror.PermissionDenied, validation.GrantIDField,
 			"%s did not delegate grant %s, and is neither an admin nor an issuer for its resource", model.Quote(subject), target.ID)
 	case len(target.RequestKey) > 0:
@@ -108,7 +108,7 @@ func (o renewOperation) findMembership(e *execution.Context) (entity.Grant, *api
 	switch _, memberGroup := target.SplitGrantee(); {
 	case exists && e.Groups.IsAdministrator(e.Caller, e.Groups.GetGroup(target.MemberOf)):
 		return target, e.Groups.AuthorizeMembership(e.Caller, target.MemberOf, memberGroup)
-	case e.Summary.Access.HasRole(e.Caller, access.RoleAdmin):
+	case e.IsAuthorized(access.AdministerAnyGroup, access.Cluster):
 		return target, apierror.NewForField(apierror.NotFound, membershipIDField,
 			"membership %s does not exist, or expired more than %s ago", o.MembershipId, model.RetryWindow)
 	default:

@@ -32,7 +32,7 @@ func (o revokeOperation) ValidateRequest() *apierror.Error {
 func (o revokeOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
 	subject := e.Caller.GetSubject()
 	target, refusal := e.Grants.FindPermittedGrant(e.Caller, validation.GrantIDField, o.GrantId, func(g entity.Grant) bool {
-		return e.Summary.Access.CoversScope(e.Caller, access.RoleIssuer, g.GetPattern()) ||
+		return e.IsAuthorized(access.ManageResource, g.GetPattern()) ||
 			e.Grants.IsIssuedBy(
 				g,
 				subject,
@@ -117,7 +117,7 @@ func (o revokeSubjectOperation) ValidateRequest() *apierror.Error {
 // ExecuteWrite revokes the grants that precede this write in the log. Later ones are unaffected.
 func (o revokeSubjectOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
 	if o.Subject != e.Caller.GetSubject() {
-		if refusal := e.Summary.Access.RequireRole(e.Caller, access.RoleAdmin, "revoke the grants of another subject"); refusal != nil {
+		if refusal := e.Authorize(access.RevokeAnySubject, access.Cluster); refusal != nil {
 			return refusal
 		}
 	} else if refusal := e.CheckAuditQuota(); refusal != nil {

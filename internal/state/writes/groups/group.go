@@ -44,11 +44,11 @@ func (o createGroupOperation) ValidateRequest() *apierror.Error {
 // ExecuteWrite never reuses a name: scripts and exports that refer to the old group would give access to the new one.
 func (o createGroupOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
 	e.Change.Group = o.Group
-	if refusal := e.RequireAdminOrProvisioner("create a group"); refusal != nil {
+	if refusal := e.Authorize(access.CreateGroup, access.Cluster); refusal != nil {
 		return refusal
 	}
 	if !entity.CoversPrincipals(&pb.Principals{Subjects: []string{e.Caller.GetSubject()}}, o.Admins) {
-		if refusal := e.Summary.Access.RequireRole(e.Caller, access.RoleAdmin, "appoint another administrator of a group"); refusal != nil {
+		if refusal := e.Authorize(access.CreateGroupForOthers, access.Cluster); refusal != nil {
 			return refusal
 		}
 	}
@@ -63,18 +63,18 @@ func (o createGroupOperation) ExecuteWrite(e *execution.Context) *apierror.Error
 		Creator: e.Caller.GetSubject(), CreatedIndex: e.Summary.Index,
 	})
 	if slices.Contains(o.Admins.GetSubjects(), e.Caller.GetSubject()) {
-		e.RecordCreatorAppointment(o.Group, e.Summary.Access.HasRole(e.Caller, access.RoleAdmin))
+		e.RecordCreatorAppointment(o.Group, e.IsAuthorized(access.AdministerAnyGroup, access.Cluster))
 	}
 	e.Change.Kind = pb.Change_GROUP_CREATED
 	return nil
 }
 
-// findGroupAsAdmin returns the group of a write that only the admin role permits. action completes the error message.
-func findGroupAsAdmin(e *execution.Context, name, action string) (*pb.Group, *apierror.Error) {
+// findAuthorizedGroup returns the group of a write, and refuses a caller that may not use verb.
+func findAuthorizedGroup(e *execution.Context, name string, verb *access.Verb) (*pb.Group, *apierror.Error) {
 	e.Change.Group = name
 	group, refusal := e.Groups.FindLiveGroup(validation.GroupField, name)
 	e.Groups.DropFormerAdministrators(group)
-	return group, cmp.Or(e.Summary.Access.RequireRole(e.Caller, access.RoleAdmin, action), refusal)
+	return group, cmp.Or(e.Authorize(verb, access.Cluster), refusal)
 }
 
 type deleteGroupOperation struct{ *pb.DeleteGroupRequest }
@@ -90,8 +90,8 @@ func (o deleteGroupOperation) ValidateRequest() *apierror.Error {
 
 // ExecuteWrite revokes what the group holds. Its members' memberships then lead to no grant, so the work does not depend on their number.
 func (o deleteGroupOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
-	group, refusal := findGroupAsAdmin(e, o.Group, "delete a group")
-	if e.Summary.Access.HasRole(e.Caller, access.RoleProvisioner) {
+	group, refusal := findAuthorizedGroup(e, o.Group, access.DeleteAnyGroup)
+	if e.IsAuthorized(access.DeleteOwnGroup, access.Cluster) {
 		refusal = e.Groups.RequireAdministrator(e.Caller, validation.GroupField, o.Group)
 	}
 	if refusal != nil {
@@ -151,7 +151,7 @@ func NewAddGroupAdmin(request *pb.GroupAdminRequest) execution.Operation {
 
 // ExecuteWrite needs the admin role, because whoever grants to a group trusts its administrators.
 func (o addGroupAdminOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
-	group, refusal := findGroupAsAdmin(e, o.Group, "appoint an administrator of a group")
+	group, refusal := findAuthorizedGroup(e, o.Group, access.AddGroupAdmin)
 	if refusal != nil {
 		return refusal
 	}
@@ -177,7 +177,7 @@ func NewRemoveGroupAdmin(request *pb.GroupAdminRequest) execution.Operation {
 }
 
 func (o removeGroupAdminOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
-	group, refusal := findGroupAsAdmin(e, o.Group, "remove an administrator of a group")
+	group, refusal := findAuthorizedGroup(e, o.Group, access.RemoveGroupAdmin)
 	if refusal != nil {
 		return refusal
 	}

@@ -150,7 +150,7 @@ func (o removeMemberOperation) ExecuteWrite(e *execution.Context) *apierror.Erro
 		grants.RevokeDependents(e, tables.DependencyTarget{Group: o.Group, Member: entity.GetMember(o)})
 	}
 	// A caller without a role must not be able to store blocks for any number of names.
-	if len(ids) > 0 || e.Summary.Access.HasRole(e.Caller, access.RoleAdmin) {
+	if len(ids) > 0 || e.IsAuthorized(access.ExceedQuota, access.Cluster) {
 		e.BlockImports(grants.GetMemberBlock(o))
 	}
 	if e.HasRule(migration.DeletedGroupReportsNoRemoval) && e.Groups.GetGroup(o.Group).DeletedIndex != 0 {

@@ -124,7 +124,7 @@ func restoreAfterReinstatement(e *execution.Context, subject string) {
 		e.AdmitCaseVariants(subject)
 	}
 	provisioner := &wire.Caller{Subject: e.GetAssignments(user.EntryId).Provisioner}
-	if policy := e.Summary.Access; user.Active && policy.HasRole(provisioner, access.RoleProvisioner) &&
+	if policy := e.Summary.Access; user.Active && policy.IsAuthorized(provisioner, access.ChangeDirectory, access.Cluster) &&
 		!policy.IsSuspended(provisioner.Subject) {
 		restoreMemberships(e, user, provisioner)
 	}

@@ -29,7 +29,7 @@ func (o confirmPersonOperation) ValidateRequest() *apierror.Error {
 }
 
 func (o confirmPersonOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
-	if refusal := e.Summary.Access.RequireRole(e.Caller, access.RoleAdmin, "confirm a person"); refusal != nil {
+	if refusal := e.Authorize(access.ConfirmPerson, access.Cluster); refusal != nil {
 		return refusal
 	}
 	if o.Identity == pb.ConfirmPersonRequest_NEW_HIRE && e.Summary.Access.IsQuarantined() {

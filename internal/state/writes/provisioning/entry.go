@@ -23,7 +23,7 @@ import (
 const provisioningReason = "SCIM"
 
 func requireProvisioner(e *execution.Context) *apierror.Error {
-	return e.Summary.Access.RequireRole(e.Caller, access.RoleProvisioner, "change the directory")
+	return e.Authorize(access.ChangeDirectory, access.Cluster)
 }
 
 type putEntryOperation struct{ *pb.PutDirectoryEntryRequest }

@@ -36,7 +36,7 @@ func (o linkSubjectOperation) ValidateRequest() *apierror.Error {
 }
 
 func (o linkSubjectOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
-	if refusal := e.Summary.Access.RequireRole(e.Caller, access.RoleAdmin, "link subjects"); refusal != nil {
+	if refusal := e.Authorize(access.LinkSubjects, access.Cluster); refusal != nil {
 		return refusal
 	}
 	people := e.GetPersonTable()
@@ -94,7 +94,7 @@ func (o unlinkSubjectOperation) ValidateRequest() *apierror.Error {
 
 // ExecuteWrite ends no suspension, but that of the subject no longer refuses tokens under other subjects.
 func (o unlinkSubjectOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
-	if refusal := e.Summary.Access.RequireRole(e.Caller, access.RoleAdmin, "unlink a subject"); refusal != nil {
+	if refusal := e.Authorize(access.UnlinkSubject, access.Cluster); refusal != nil {
 		return refusal
 	}
 	people := e.GetPersonWriter()

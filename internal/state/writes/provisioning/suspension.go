@@ -44,11 +44,11 @@ func NewSuspendSubject(request *pb.SuspensionRequest) execution.Operation {
 
 // ExecuteWrite revokes the subject's grants permanently, so checks need not know about suspensions.
 func (o suspendSubjectOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
-	if refusal := e.RequireAdminOrProvisioner("suspend a subject"); refusal != nil {
+	if refusal := e.Authorize(access.SuspendSubject, access.Cluster); refusal != nil {
 		return refusal
 	}
 	names := o.listSuspendedNames(e)
-	isByAdmin := e.Summary.Access.HasRole(e.Caller, access.RoleAdmin)
+	isByAdmin := e.IsAuthorized(access.ReinstateSubject, access.Cluster)
 	refusedSubjects := append([]string{o.Subject}, names.listSubjects()...)
 	userIDDigests := make([][][]byte, len(names))
 	for index, name := range names {
@@ -135,7 +135,7 @@ func NewReinstateSubject(request *pb.SuspensionRequest) execution.Operation {
 }
 
 func (o reinstateSubjectOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
-	if refusal := e.Summary.Access.RequireRole(e.Caller, access.RoleAdmin, "reinstate a subject"); refusal != nil {
+	if refusal := e.Authorize(access.ReinstateSubject, access.Cluster); refusal != nil {
 		return refusal
 	}
 	if !e.Summary.Access.IsSuspended(o.Subject) {

@@ -19,7 +19,7 @@ const actionOverheadBytes = 32
 
 // ChargeRecord charges a new delegation or membership, and notes in it whom and how much. parent is nil for a membership.
 func ChargeRecord(e *execution.Context, created entity.Grant, parent *wire.StoredGrant) ([]tables.Quota, *apierror.Error) {
-	if !e.HasRule(migration.RecordsAreCharged) || e.Summary.Access.HasRole(e.Caller, access.RoleAdmin) {
+	if !e.HasRule(migration.RecordsAreCharged) || e.IsAuthorized(access.ExceedQuota, access.Cluster) {
 		return nil, nil
 	}
 	if parent.GetQuotaBytes() > 0 {
@@ -34,7 +34,7 @@ func ChargeRecord(e *execution.Context, created entity.Grant, parent *wire.Store
 
 // CheckQuotaHeadroom precedes up to recordCount calls of ChargeWithoutLimit for the caller. It does not anticipate their size.
 func CheckQuotaHeadroom(e *execution.Context, recordCount int) *apierror.Error {
-	if recordCount == 0 || e.Summary.Access.HasRole(e.Caller, access.RoleAdmin) {
+	if recordCount == 0 || e.IsAuthorized(access.ExceedQuota, access.Cluster) {
 		return nil
 	}
 	quota := e.Quotas.GetQuota(e.Caller.GetSubject()).ToProto(e.Summary)
@@ -63,7 +63,7 @@ func ChargeRenewal(e *execution.Context, g entity.Grant, expiresAt model.Time, r
 			q.AddUsage(keyspace.ChooseBucket(floor, floor), isIndirect, 0, g.QuotaBytes+int64(len(reason)))
 		}
 	})
-	if g.MemberOf == "" || g.Issuer == e.Caller.GetSubject() || e.Summary.Access.HasRole(e.Caller, access.RoleAdmin) {
+	if g.MemberOf == "" || g.Issuer == e.Caller.GetSubject() || e.IsAuthorized(access.ExceedQuota, access.Cluster) {
 		return quotas, refusal
 	}
 	// A group's administrator renews a membership that another caller added.

@@ -37,7 +37,7 @@ func (o setQuotaOperation) ValidateRequest() *apierror.Error {
 
 // ExecuteWrite ends no grant if the usage is above the new limit.
 func (o setQuotaOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
-	if refusal := e.Summary.Access.RequireRole(e.Caller, access.RoleAdmin, "set a quota"); refusal != nil {
+	if refusal := e.Authorize(access.SetQuota, access.Cluster); refusal != nil {
 		return refusal
 	}
 	e.UpdateQuotaLimit(o.Subject, o.getNewLimit)
