@@ -124,13 +124,13 @@ func (m *Machine) applyEntry(t *tables.Transaction, entry Entry, applied *Applie
 		return
 	}
 	previousFormat := t.Summary.GetClusterFormat()
-	t.RaiseClusterFormat(entry.Data.GetClusterFormat())
+	t.Cluster.RaiseClusterFormat(entry.Data.GetClusterFormat())
 	isFirstStart := t.Summary.Membership.GetIndex() == 0
 	if coldStart := entry.Data.GetColdStart(); coldStart != nil {
 		cluster.ApplyColdStart(t, coldStart)
 	}
 	if change := entry.Data.GetMembershipChange(); change != nil && change.GetPreviousIndex() == t.Summary.Membership.GetIndex() {
-		t.SetMembers(change.GetMembers())
+		t.Cluster.SetMembers(change.GetMembers())
 	}
 	e := execution.NewContext(t, &m.buffers)
 	e.Interval, e.ClockFailure = t.AdvanceFloor(entry.Data)
@@ -211,7 +211,7 @@ func applyWrite(e *execution.Context, write *pb.Write, laterIDs []string) *wire.
 		return execution.NewFailedOutcome(failure)
 	}
 
-	requestHash := e.HashRequest(cluster.OmitDerivedFields(write), op.GetOperationId())
+	requestHash := e.Outcomes.HashRequest(cluster.OmitDerivedFields(write), op.GetOperationId())
 	if recorded := idempotency.FindOutcome(e, requestHash); recorded != nil {
 		return recorded
 	}

@@ -67,14 +67,14 @@ func (m *Machine) Restore(restore Restore, hash [32]byte) (endedGrantCount int, 
 	cluster.StartQuarantine(t, restore.Admin)
 	if restore.LastCorrectTime != 0 {
 		idempotency.CloseReclaimedIDs(t, restore.LastCorrectTime, restore.PresentTime)
-		t.LowerReuseTimes(restore.LastCorrectTime, restore.PresentTime)
-		endedGrantCount = t.LowerFloor(restore.LastCorrectTime, restore.PresentTime,
+		t.Restore.LowerReuseTimes(restore.LastCorrectTime, restore.PresentTime)
+		endedGrantCount = t.Restore.LowerFloor(restore.LastCorrectTime, restore.PresentTime,
 			func(caller string, write *pb.Write) { closeOperation(t, caller, write) })
 	}
 	coldStart := &wire.ColdStart{DataLoss: true, Admins: []string{restore.Admin.GetSubject()}, CommitIndex: restore.CommitIndex}
 	cluster.ApplyColdStart(t, coldStart)
-	t.SetNodes(restore.Nodes)
-	t.AddRole(access.Principal{Name: restore.Admin.GetSubject()}, access.RoleAdmin)
+	t.Cluster.SetNodes(restore.Nodes)
+	t.Policy.AddRole(access.Principal{Name: restore.Admin.GetSubject()}, access.RoleAdmin)
 	e := execution.NewRecoveryContext(t, restore.Admin)
 	e.AuditMembers(coldStart, true)
 	e.AppendAuditRecords(nil)
@@ -90,6 +90,6 @@ func closeOperation(t *tables.Transaction, caller string, write *pb.Write) {
 	}
 	outcome := execution.NewFailedOutcome(apierror.NewForField(apierror.RetryWindowClosed, idempotency.OperationIDField,
 		"it was used before the cluster's time was corrected; the operation will not run again"))
-	outcome.RequestHash = t.HashRequest(write, op.GetOperationId())
-	t.PutOutcome(id, caller, outcome)
+	outcome.RequestHash = t.Outcomes.HashRequest(write, op.GetOperationId())
+	t.Outcomes.PutOutcome(id, caller, outcome)
 }

@@ -67,7 +67,7 @@ var groupMutants = []mutant{
 	{
 		name: "a release ends only the first grant of a bundle",
 		edits: []edit{
-			{"state/writes/grants/revoke.go", "e.RevokeRecord(other, e.NewRevocation())", "_ = other"},
+			{"state/writes/grants/revoke.go", "e.Grants.RevokeRecord(other, e.NewRevocation())", "_ = other"},
 		},
 		scenario:        "TestEveryGrantOfABundleEnds",
 		expectedFailure: "no valid path leads to the named grant",

@@ -86,7 +86,7 @@ func (e *Context) RunOperation(op Operation, kind *writekind.Kind, requestHash [
 		e.Outcome = NewFailedOutcome(refusal)
 	}
 	e.Outcome.RequestHash = requestHash
-	e.PutOutcome(e.OperationID, e.Caller.GetSubject(), e.Outcome)
+	e.Outcomes.PutOutcome(e.OperationID, e.Caller.GetSubject(), e.Outcome)
 	e.auditWrite(&audited.event, e.Write)
 	return e.Outcome
 }

@@ -31,7 +31,7 @@ func CloseReclaimedIDs(t *tables.Transaction, lastCorrectTime, presentTime model
 	// The restore itself closes the IDs up to presentTime.
 	if max(start, presentTime) < end {
 		closed := &wire.StoredClosedIDs{StartUnixNanos: int64(start), EndUnixNanos: int64(end), LastCorrectUnixNanos: int64(lastCorrectTime)}
-		t.AddClosedIDs(closed)
+		t.Outcomes.AddClosedIDs(closed)
 	}
 }
 

@@ -28,7 +28,7 @@ func DescribeFailedOutcome(outcome *wire.StoredOutcome) *pb.Error {
 
 // FindOutcome returns nil if the caller has not used the current operation ID.
 func FindOutcome(e *execution.Context, requestHash []byte) *wire.StoredOutcome {
-	recorded := e.GetOutcome(e.OperationID, e.Caller.GetSubject())
+	recorded := e.Outcomes.GetOutcome(e.OperationID, e.Caller.GetSubject())
 	if recorded == nil {
 		return nil
 	}
@@ -75,7 +75,7 @@ func CheckBatchOrder(e *execution.Context, laterIDs []string) *apierror.Error {
 		if id, failure := ParseOperationID(
 			text,
 		); failure == nil && e.HasRule(migration.BatchOrderIsEnforced) &&
-			e.GetOutcome(id, e.Caller.GetSubject()) != nil {
+			e.Outcomes.GetOutcome(id, e.Caller.GetSubject()) != nil {
 			return apierror.New(apierror.FailedPrecondition,
 				"operation %s follows this write in the batch, has the same target and has already run; "+
 					"to run this write after it, send it with a new operation_id", text)

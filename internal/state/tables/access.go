@@ -49,8 +49,12 @@ func (l loader) loadNames(prefix byte, addName func(string)) {
 	})
 }
 
+// PolicyWriter changes Summary.Access and its stored form.
+type PolicyWriter struct{ transaction *Transaction }
+
 // getMutableAccess copies the policy at most once for each transaction.
-func (t *Transaction) getMutableAccess() *access.Policy {
+func (w PolicyWriter) getMutableAccess() *access.Policy {
+	t := w.transaction
 	if !t.ownsAccess {
 		t.Summary.Access, t.ownsAccess = t.Summary.Access.Clone(), true
 	}
@@ -61,34 +65,35 @@ func (t *Transaction) getMutableAccess() *access.Policy {
 }
 
 // AddRole creates the binding of principal to role, or replaces its scopes.
-func (t *Transaction) AddRole(principal access.Principal, role access.Role, scopes ...*pb.RoleScope) {
-	t.getMutableAccess().AddRole(principal, role, scopes)
-	t.putValue(newRoleKey(principal, role), &wire.StoredRoleBinding{Scopes: scopes})
+func (w PolicyWriter) AddRole(principal access.Principal, role access.Role, scopes ...*pb.RoleScope) {
+	w.getMutableAccess().AddRole(principal, role, scopes)
+	w.transaction.putValue(newRoleKey(principal, role), &wire.StoredRoleBinding{Scopes: scopes})
 }
 
 // RemoveRole reports whether principal had the role.
-func (t *Transaction) RemoveRole(principal access.Principal, role access.Role) bool {
-	t.deleteKey(newRoleKey(principal, role))
-	return t.getMutableAccess().RemoveRole(principal, role)
+func (w PolicyWriter) RemoveRole(principal access.Principal, role access.Role) bool {
+	w.transaction.deleteKey(newRoleKey(principal, role))
+	return w.getMutableAccess().RemoveRole(principal, role)
 }
 
 // RetireAuthority refuses all certificates of the authority whose key has this fingerprint.
-func (t *Transaction) RetireAuthority(fingerprint []byte) {
-	t.getMutableAccess().RetireAuthority(string(fingerprint))
-	t.putKey(append([]byte{keyspace.PrefixRetiredAuthority}, fingerprint...))
+func (w PolicyWriter) RetireAuthority(fingerprint []byte) {
+	w.getMutableAccess().RetireAuthority(string(fingerprint))
+	w.transaction.putKey(append([]byte{keyspace.PrefixRetiredAuthority}, fingerprint...))
 }
 
 // RevokeCertificate takes the form of wire.Caller.CertificateSerial.
-func (t *Transaction) RevokeCertificate(serialNumber string) {
-	t.getMutableAccess().RevokeCertificate(serialNumber)
-	t.putKey(newRevokedCertificateKey(serialNumber))
+func (w PolicyWriter) RevokeCertificate(serialNumber string) {
+	w.getMutableAccess().RevokeCertificate(serialNumber)
+	w.transaction.putKey(newRevokedCertificateKey(serialNumber))
 }
 
 // PutSuspension suspends subject. An admin's suspension replaces a provisioner's, and never the reverse. From Format4, only
 // provisioner can end its own, unless that is empty. The suspensions of two provisioners together count as an admin's.
-func (t *Transaction) PutSuspension(subject string, isByProvisioner bool, provisioner string) {
+func (w PolicyWriter) PutSuspension(subject string, isByProvisioner bool, provisioner string) {
+	t := w.transaction
 	wasSuspended := t.Summary.Access.IsSuspended(subject)
-	t.getMutableAccess().SuspendSubject(subject)
+	w.getMutableAccess().SuspendSubject(subject)
 	if t.HasRule(migration.SuspensionsNameProvisioner) {
 		// A suspension that is repeated after a data loss can be all that remains of a user.
 		suspension := &wire.StoredSuspension{ByProvisioner: true, BeganInFormat4: !t.Summary.Access.IsQuarantined()}
@@ -98,19 +103,20 @@ func (t *Transaction) PutSuspension(subject string, isByProvisioner bool, provis
 		}
 		suspension.ByProvisioner, suspension.Provisioner = isByProvisioner && canEndSuspension(provisioner, suspension), provisioner
 		t.putValue(newSuspensionKey(subject), suspension)
-		t.RecordSuspendedUser(t.findExternalID(subject), subject)
+		t.Directory.RecordSuspendedUser(t.findExternalID(subject), subject)
 	} else if !isByProvisioner || !wasSuspended {
 		t.putValue(newSuspensionKey(subject), &wire.StoredSuspension{ByProvisioner: isByProvisioner})
 	}
 }
 
 // DeleteSuspension reinstates subject.
-func (t *Transaction) DeleteSuspension(subject string) {
+func (w PolicyWriter) DeleteSuspension(subject string) {
+	t := w.transaction
 	t.GetPersonWriter().SetRefusedUserIDs(subject, nil)
-	t.getMutableAccess().ReinstateSubject(subject)
+	w.getMutableAccess().ReinstateSubject(subject)
 	t.deleteValue(newSuspensionKey(subject))
-	t.deleteSuspendedUser(subject)
-	t.countReinstatement(subject)
+	t.Directory.deleteSuspendedUser(subject)
+	t.Requests.countReinstatement(subject)
 }
 
 // GetSuspension returns an empty value for a subject that is not suspended.

@@ -108,8 +108,15 @@ func (t ActionSetTable) ScanSets(after string, visit func(set model.ActionSet, i
 	})
 }
 
+// ActionSetWriter changes action sets, in the store and in the check index.
+type ActionSetWriter struct {
+	ActionSetTable
+	transaction *Transaction
+}
+
 // PutActionSet replaces a set, and sets the ChangedIndex of next.
-func (t *Transaction) PutActionSet(name string, next *wire.StoredActionSet) {
+func (w ActionSetWriter) PutActionSet(name string, next *wire.StoredActionSet) {
+	t := w.transaction
 	next.ChangedIndex = t.Summary.Index
 	t.putValue(newActionSetKey(name), next)
 	delete(t.actionSetsByName, name)

@@ -28,11 +28,11 @@ func (s *Summary) ListForeignScopedVoters() []string {
 }
 
 // PutAuthorityScopes replaces the record of voter, or deletes it if scopes is empty.
-func (t *Transaction) PutAuthorityScopes(voter string, scopes []*pb.AuthorityScope) {
-	t.getMutableAccess().SetAuthorityScopes(voter, scopes)
+func (w PolicyWriter) PutAuthorityScopes(voter string, scopes []*pb.AuthorityScope) {
+	w.getMutableAccess().SetAuthorityScopes(voter, scopes)
 	if key := []byte(string(keyspace.PrefixAuthorityScopes) + voter); len(scopes) == 0 {
-		t.deleteValue(key)
+		w.transaction.deleteValue(key)
 	} else {
-		t.putValue(key, &pb.RecordAuthorityScopesRequest{Scopes: scopes})
+		w.transaction.putValue(key, &pb.RecordAuthorityScopesRequest{Scopes: scopes})
 	}
 }

@@ -6,8 +6,12 @@ import (
 	"polaris.example/grantd/internal/wire"
 )
 
+// ClusterWriter changes the cluster's members, nodes, format and recovery state.
+type ClusterWriter struct{ transaction *Transaction }
+
 // SetMembers replaces the members of the Raft group as of the current entry.
-func (t *Transaction) SetMembers(members []*wire.Member) {
+func (w ClusterWriter) SetMembers(members []*wire.Member) {
+	t := w.transaction
 	t.Summary.Membership = &wire.Membership{Index: t.Summary.Index, Members: members}
 	t.putValue(membershipKey, t.Summary.Membership)
 }
@@ -26,24 +30,26 @@ func (l loader) loadRecoveryCertificate(format migration.Format) (serial, subjec
 
 // bindRecoverySubject stops another authority from issuing the recovery certificate's
 // serial number to a subject of its own. Format 1 compares only the serial number.
-func (t *Transaction) bindRecoverySubject() {
+func (w ClusterWriter) bindRecoverySubject() {
+	t := w.transaction
 	policy := t.Summary.Access
 	if policy.IsQuarantined() && policy.GetRecoverySubject() == "" && t.HasRule(migration.RecoveryMatchesSubject) {
-		t.getMutableAccess().SetRecoveryCertificate(loader{t.View}.loadRecoveryCertificate(t.Summary.GetClusterFormat()))
+		t.Policy.getMutableAccess().SetRecoveryCertificate(loader{t.View}.loadRecoveryCertificate(t.Summary.GetClusterFormat()))
 	}
 }
 
 // PutRecoveryCaller makes the certificate of caller the only credential.
-func (t *Transaction) PutRecoveryCaller(caller *wire.Caller) {
-	t.getMutableAccess().SetRecoveryCertificate(caller.GetCertificateSerial(), "")
-	t.putValue(recoveryKey, caller)
-	t.bindRecoverySubject()
+func (w ClusterWriter) PutRecoveryCaller(caller *wire.Caller) {
+	w.transaction.Policy.getMutableAccess().SetRecoveryCertificate(caller.GetCertificateSerial(), "")
+	w.transaction.putValue(recoveryKey, caller)
+	w.bindRecoverySubject()
 }
 
 // EndQuarantine undoes PutRecoveryCaller.
-func (t *Transaction) EndQuarantine() {
+func (w ClusterWriter) EndQuarantine() {
+	t := w.transaction
 	if t.Summary.Access.IsQuarantined() {
-		t.getMutableAccess().SetRecoveryCertificate("", "")
+		t.Policy.getMutableAccess().SetRecoveryCertificate("", "")
 		t.deleteKey(recoveryKey)
 	}
 }

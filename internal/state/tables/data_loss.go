@@ -46,13 +46,14 @@ func (d *dataLoss) publishSuspension(index indexWriter) {
 }
 
 // RecordDataLoss suspends every grant that precedes the current entry.
-func (t *Transaction) RecordDataLoss() {
-	t.Summary.dataLoss.timePending = true
-	t.SuspendGrantsBefore(t.Summary.Index)
+func (w ClusterWriter) RecordDataLoss() {
+	w.transaction.Summary.dataLoss.timePending = true
+	w.SuspendGrantsBefore(w.transaction.Summary.Index)
 }
 
 // SuspendGrantsBefore ends the suspension if index is 0.
-func (t *Transaction) SuspendGrantsBefore(index uint64) {
+func (w ClusterWriter) SuspendGrantsBefore(index uint64) {
+	t := w.transaction
 	t.Summary.GrantsSuspended = index != 0
 	t.Summary.dataLoss.suspendedBeforeIndex = index
 	t.Summary.dataLoss.suspensionChangedIndex = t.Summary.Index

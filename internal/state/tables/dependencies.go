@@ -97,7 +97,8 @@ func (t RequestTable) DropPendingDependencies(shards DependencyShards, q entity.
 }
 
 // PutDependencies stores shards.
-func (t *Transaction) PutDependencies(shards DependencyShards) {
+func (w GrantWriter) PutDependencies(shards DependencyShards) {
+	t := w.transaction
 	for _, shard := range slices.Sorted(maps.Keys(shards)) {
 		if t.HasRule(migration.AccessEndsWithLastPath) {
 			dropDuplicates(shards[shard])
@@ -124,9 +125,9 @@ func dropDuplicates(stored *wire.StoredDependencies) {
 }
 
 // RemoveDependencies deletes those on target, and returns the IDs of their grants and pending requests.
-func (t *Transaction) RemoveDependencies(target DependencyTarget) (grantIDs []model.ID) {
+func (w GrantWriter) RemoveDependencies(target DependencyTarget) (grantIDs []model.ID) {
 	hash := target.computeHash()
-	stored, isPruned := t.getDependencies(byte(hash))
+	stored, isPruned := w.transaction.getDependencies(byte(hash))
 	stored.Dependencies = slices.DeleteFunc(stored.Dependencies, func(d *wire.StoredDependencies_Dependency) bool {
 		if d.TargetHash == hash {
 			grantIDs = append(grantIDs, model.IDFromKey(d.GrantKey))
@@ -134,7 +135,7 @@ func (t *Transaction) RemoveDependencies(target DependencyTarget) (grantIDs []mo
 		return d.TargetHash == hash
 	})
 	if isPruned || len(grantIDs) > 0 {
-		t.PutDependencies(DependencyShards{byte(hash): stored})
+		w.PutDependencies(DependencyShards{byte(hash): stored})
 	}
 	return grantIDs
 }

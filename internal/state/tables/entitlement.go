@@ -43,8 +43,12 @@ func (l loader) loadEntitlements() entitlementSet {
 	return set
 }
 
+// EntitlementWriter changes entitlements, in the store and in the summary.
+type EntitlementWriter struct{ transaction *Transaction }
+
 // getMutableEntitlements copies the set at most once for each transaction.
-func (t *Transaction) getMutableEntitlements() entitlementSet {
+func (w EntitlementWriter) getMutableEntitlements() entitlementSet {
+	t := w.transaction
 	if shared := t.Summary.entitlements; !t.ownsEntitlements {
 		t.Summary.entitlements = entitlementSet{byID: maps.Clone(shared.byID), byName: maps.Clone(shared.byName)}
 		t.ownsEntitlements = true
@@ -62,15 +66,15 @@ func (s *Summary) WalkEntitlements() iter.Seq[entity.Entitlement] {
 }
 
 // DeleteEntitlement removes the definition. The caller revokes its root.
-func (t *Transaction) DeleteEntitlement(target entity.Entitlement) {
-	entitlements := t.getMutableEntitlements()
+func (w EntitlementWriter) DeleteEntitlement(target entity.Entitlement) {
+	entitlements := w.getMutableEntitlements()
 	delete(entitlements.byID, target.ID)
 	delete(entitlements.byName, target.Name)
-	t.deleteKey(newEntitlementKey(target.Name))
+	w.transaction.deleteKey(newEntitlementKey(target.Name))
 }
 
 // PutEntitlement creates or replaces a definition, which must not be modified afterwards.
-func (t *Transaction) PutEntitlement(definition *pb.Entitlement) {
-	t.getMutableEntitlements().addEntitlement(definition)
-	t.putValue(newEntitlementKey(definition.Name), definition)
+func (w EntitlementWriter) PutEntitlement(definition *pb.Entitlement) {
+	w.getMutableEntitlements().addEntitlement(definition)
+	w.transaction.putValue(newEntitlementKey(definition.Name), definition)
 }

@@ -12,7 +12,8 @@ func (v *View) HasRule(rule *migration.Rule) bool { return v.Summary.HasRule(rul
 func (s *Summary) GetClusterFormat() migration.Format { return migration.DecodeFormat(s.clusterFormat) }
 
 // RaiseClusterFormat applies an entry's cluster_format, which is 0 in most entries.
-func (t *Transaction) RaiseClusterFormat(format uint32) {
+func (w ClusterWriter) RaiseClusterFormat(format uint32) {
+	t := w.transaction
 	if t.Summary.GetClusterFormat() == migration.Format2 && migration.Format(format) > migration.Format2 {
 		t.scheduleGroupSweep()
 	}
@@ -21,5 +22,5 @@ func (t *Transaction) RaiseClusterFormat(format uint32) {
 		t.Summary.format4Index = t.Summary.Index
 	}
 	t.Summary.clusterFormat = max(t.Summary.clusterFormat, format)
-	t.bindRecoverySubject()
+	w.bindRecoverySubject()
 }

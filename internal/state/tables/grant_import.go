@@ -67,28 +67,31 @@ func (v *View) FindImport(key []byte) (model.ID, bool) {
 	return model.IDFromKey(stored.GrantKey), true
 }
 
+// ImportWriter records imported rows, and the revocations that block a repeated import.
+type ImportWriter struct{ transaction *Transaction }
+
 // PutImport stores that the row with key created the record with id, and raises the import horizon to at least horizon.
-func (t *Transaction) PutImport(key []byte, id model.ID, horizon model.Time) {
-	t.putValue(key, &wire.StoredImport{GrantKey: id.AppendKey(nil)})
-	t.RaiseImportHorizon(horizon)
+func (w ImportWriter) PutImport(key []byte, id model.ID, horizon model.Time) {
+	w.transaction.putValue(key, &wire.StoredImport{GrantKey: id.AppendKey(nil)})
+	w.RaiseImportHorizon(horizon)
 }
 
 // RaiseImportHorizon makes BlockImports store blocks that last at least until horizon.
-func (t *Transaction) RaiseImportHorizon(horizon model.Time) {
-	if imports := t.getImportCache(); horizon > imports.horizon {
+func (w ImportWriter) RaiseImportHorizon(horizon model.Time) {
+	if imports := w.getImportCache(); horizon > imports.horizon {
 		imports.horizon = horizon
-		t.putValue(importHorizonKey, &wire.StoredImportHorizon{UnixNanos: int64(horizon)})
+		w.transaction.putValue(importHorizonKey, &wire.StoredImportHorizon{UnixNanos: int64(horizon)})
 	}
 }
 
 // IsImportBlocked reports whether a block from BlockImports applies to subject.
-func (t *Transaction) IsImportBlocked(subject string) bool {
-	return t.getImportCache().hasBlocks && t.getImportHorizon(newRevokedSubjectKey(subject)) > t.Summary.Floor
+func (w ImportWriter) IsImportBlocked(subject string) bool {
+	return w.getImportCache().hasBlocks && w.getImportHorizon(newRevokedSubjectKey(subject)) > w.transaction.Summary.Floor
 }
 
 // GetReclaimedImportHorizon returns the latest expiry whose import keys and blocks a wrong floor may have reclaimed.
-func (t *Transaction) GetReclaimedImportHorizon() model.Time {
-	return t.getImportCache().reclaimedHorizon
+func (w ImportWriter) GetReclaimedImportHorizon() model.Time {
+	return w.getImportCache().reclaimedHorizon
 }
 
 // importCache saves two of the three reads of each imported row.
@@ -98,9 +101,10 @@ type importCache struct {
 	hasBlocks bool
 }
 
-func (t *Transaction) getImportCache() *importCache {
+func (w ImportWriter) getImportCache() *importCache {
+	t := w.transaction
 	if t.importCache == nil {
-		t.importCache = &importCache{horizon: t.getImportHorizon(importHorizonKey), reclaimedHorizon: t.getImportHorizon(reclaimedImportsKey)}
+		t.importCache = &importCache{horizon: w.getImportHorizon(importHorizonKey), reclaimedHorizon: w.getImportHorizon(reclaimedImportsKey)}
 		t.scanPrefix([]byte{keyspace.PrefixRevokedSubject}, func(_, _ []byte) bool {
 			t.importCache.hasBlocks = true
 			return false
@@ -110,25 +114,25 @@ func (t *Transaction) getImportCache() *importCache {
 }
 
 // getImportHorizon returns 0 if key is absent.
-func (t *Transaction) getImportHorizon(key []byte) model.Time {
+func (w ImportWriter) getImportHorizon(key []byte) model.Time {
 	var stored wire.StoredImportHorizon
-	t.getValue(key, &stored)
+	w.transaction.getValue(key, &stored)
 	return model.Time(stored.UnixNanos)
 }
 
 // BlockImports keeps unfinished imports from giving grants to subject.
-func (t *Transaction) BlockImports(subject string) {
-	if imports := t.getImportCache(); imports.horizon > t.Summary.Floor {
+func (w ImportWriter) BlockImports(subject string) {
+	if imports := w.getImportCache(); imports.horizon > w.transaction.Summary.Floor {
 		imports.hasBlocks = true
-		t.putValue(newRevokedSubjectKey(subject), &wire.StoredImportHorizon{UnixNanos: int64(imports.horizon)})
+		w.transaction.putValue(newRevokedSubjectKey(subject), &wire.StoredImportHorizon{UnixNanos: int64(imports.horizon)})
 	}
 }
 
 // recordReclaimedImports must precede the lowering of the floor, which lets rows that expire by the old one be imported again.
-func (t *Transaction) recordReclaimedImports() {
-	imports := t.getImportCache()
-	if expiresAt := min(imports.horizon, t.Summary.Floor); expiresAt > imports.reclaimedHorizon {
-		t.putValue(reclaimedImportsKey, &wire.StoredImportHorizon{UnixNanos: int64(expiresAt)})
+func (w ImportWriter) recordReclaimedImports() {
+	imports := w.getImportCache()
+	if expiresAt := min(imports.horizon, w.transaction.Summary.Floor); expiresAt > imports.reclaimedHorizon {
+		w.transaction.putValue(reclaimedImportsKey, &wire.StoredImportHorizon{UnixNanos: int64(expiresAt)})
 	}
 }
 
@@ -137,7 +141,7 @@ func (s sweeper) deleteImportKeys() {
 	reclaimTime := model.GetReclaimTime(s.Summary.Floor)
 	s.deleteOccupiedRange([]byte{keyspace.PrefixImport}, newImportPrefix(reclaimTime))
 	// No block is later than the horizon.
-	if s.getImportCache().horizon <= reclaimTime {
+	if s.Imports.getImportCache().horizon <= reclaimTime {
 		s.deleteOccupiedRange([]byte{keyspace.PrefixRevokedSubject}, []byte{keyspace.PrefixRevokedSubject + 1})
 	}
 }

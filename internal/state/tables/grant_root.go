@@ -10,14 +10,15 @@ import (
 )
 
 // AddRoot stores an entitlement's root or a group's root. Neither is listed while it is live.
-func (t *Transaction) AddRoot(root entity.Grant) {
-	t.putValue(newGrantKey(root.ID), root.StoredGrant)
-	t.indexRecord(root.ID)
+func (w GrantWriter) AddRoot(root entity.Grant) {
+	w.transaction.putValue(newGrantKey(root.ID), root.StoredGrant)
+	w.indexRecord(root.ID)
 }
 
 // RevokeRoot ends the grants that depend on root, none of which lasts longer than longestTTL.
 // The root then ends with the last of them, and is reclaimed like one.
-func (t *Transaction) RevokeRoot(root entity.Grant, longestTTL time.Duration, revocation *wire.StoredRevocation) {
+func (w GrantWriter) RevokeRoot(root entity.Grant, longestTTL time.Duration, revocation *wire.StoredRevocation) {
+	t := w.transaction
 	end := t.Summary.Floor.Add(longestTTL)
 	root.ExpiresAtUnixNanos = int64(end)
 	root.RevokedIndex = t.Summary.Index
@@ -57,14 +58,14 @@ func (t GroupTable) GetRootID(group string) model.ID {
 }
 
 // AddGroupRoot stores the root of a group that has none.
-func (t *Transaction) AddGroupRoot(id model.ID, group string) {
-	t.putValue(newGroupRootKey(group), &wire.StoredGroupRoot{IdKey: id.AppendKey(nil)})
-	t.AddRoot(newGroupRoot(id, group))
+func (w GrantWriter) AddGroupRoot(id model.ID, group string) {
+	w.transaction.putValue(newGroupRootKey(group), &wire.StoredGroupRoot{IdKey: id.AppendKey(nil)})
+	w.AddRoot(newGroupRoot(id, group))
 }
 
 // RevokeGroupRoot ends every elevation through group.
-func (t *Transaction) RevokeGroupRoot(group string, revocation *wire.StoredRevocation) {
-	if id := t.Groups.GetRootID(group); !id.IsZero() {
-		t.RevokeRoot(newGroupRoot(id, group), entity.MaxMaxTTL, revocation)
+func (w GrantWriter) RevokeGroupRoot(group string, revocation *wire.StoredRevocation) {
+	if id := w.transaction.Groups.GetRootID(group); !id.IsZero() {
+		w.RevokeRoot(newGroupRoot(id, group), entity.MaxMaxTTL, revocation)
 	}
 }

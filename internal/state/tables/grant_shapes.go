@@ -145,20 +145,21 @@ func (t GrantTable) CheckIssuerShape(caller *wire.Caller, grantee string, patter
 
 // recordShape counts the shape of a grant for as long as its bucket is retained.
 // isNew is false for a renewal.
-func (t *Transaction) recordShape(g entity.Grant, isNew bool) {
+func (w GrantWriter) recordShape(g entity.Grant, isNew bool) {
+	t := w.transaction
 	if !g.HasWildcards {
 		return
 	}
 	t.Meter.CountSteps(metering.StepsPerSegment * strings.Count(g.Resource, "/"))
 	l := keyspace.NewListing(keyspace.ListingOfShapes, g.Subject)
-	stored := t.Grants.getShapes(l)
+	stored := w.getShapes(l)
 	shape := findOrAddShape(stored, g.GetPattern())
 	isCounted, isLater := isNew && t.HasRule(migration.ShapesAreCounted) &&
 		(shape.Bucket == 0 || shape.GrantCount > 0), shape.Bucket < g.Bucket
 	if isCounted {
 		shape.GrantCount++
 		if t.HasRule(migration.EndedShapesAreExempt) {
-			t.Grants.recordGrantKey(shape, g.ID)
+			w.recordGrantKey(shape, g.ID)
 		}
 	}
 	if isLater {
@@ -171,12 +172,12 @@ func (t *Transaction) recordShape(g entity.Grant, isNew bool) {
 }
 
 // releaseShape accompanies the purge of g, and frees its shape if no other grant has it.
-func (t *Transaction) releaseShape(g entity.Grant) {
-	if !g.HasWildcards || !t.HasRule(migration.ShapesAreCounted) {
+func (w GrantWriter) releaseShape(g entity.Grant) {
+	if !g.HasWildcards || !w.transaction.HasRule(migration.ShapesAreCounted) {
 		return
 	}
 	l := keyspace.NewListing(keyspace.ListingOfShapes, g.Subject)
-	stored := t.Grants.getShapes(l)
+	stored := w.getShapes(l)
 	shape := findOrAddShape(stored, g.GetPattern())
 	if shape.GrantCount == 0 {
 		return
@@ -184,7 +185,7 @@ func (t *Transaction) releaseShape(g entity.Grant) {
 	if shape.GrantCount--; shape.GrantCount == 0 {
 		stored.Shapes = slices.DeleteFunc(stored.Shapes, func(other *wire.StoredShapes_Shape) bool { return other == shape })
 	}
-	t.putValue(newShapesKey(l), stored)
+	w.transaction.putValue(newShapesKey(l), stored)
 }
 
 // deleteEndedShapes deletes a grantee's shapes unless one is still retained.

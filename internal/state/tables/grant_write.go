@@ -8,15 +8,22 @@ import (
 	"polaris.example/grantd/internal/wire"
 )
 
+// GrantWriter changes grants, memberships and roots, in the store and in the check index.
+type GrantWriter struct {
+	GrantTable
+	transaction *Transaction
+}
+
 // AddRecord creates a grant or a membership.
-func (t *Transaction) AddRecord(created entity.Grant) {
-	t.putRecord(created)
-	t.recordShape(created, true)
-	t.indexRecord(created.ID)
+func (w GrantWriter) AddRecord(created entity.Grant) {
+	w.putRecord(created)
+	w.recordShape(created, true)
+	w.indexRecord(created.ID)
 }
 
 // indexRecord adds a grant that the transaction has stored to the check index, from the bytes that a restart would load.
-func (t *Transaction) indexRecord(id model.ID) {
+func (w GrantWriter) indexRecord(id model.ID) {
+	t := w.transaction
 	if err := entity.DecodeRecord(&t.record, id, t.uncommitted[string(newGrantKey(id))]); err != nil {
 		t.SetError(err)
 		return
@@ -25,7 +32,8 @@ func (t *Transaction) indexRecord(id model.ID) {
 }
 
 // putRecord stores g with the keys that depend on its expiry.
-func (t *Transaction) putRecord(g entity.Grant) {
+func (w GrantWriter) putRecord(g entity.Grant) {
+	t := w.transaction
 	expiresAt := g.GetValidity().ExpiresAt
 	b := keyspace.ChooseBucket(t.Summary.Floor, expiresAt)
 	if t.HasRule(migration.RecordsStoreBucket) {
@@ -34,34 +42,36 @@ func (t *Transaction) putRecord(g entity.Grant) {
 	t.putValue(newGrantKey(g.ID), g.StoredGrant)
 	g.VisitListings(func(l keyspace.Listing) { t.putKey(newListingKey(b, l, g.ID)) })
 	t.putKey(keyspace.NewExpiryKey(expiresAt, g.ID))
-	t.recordGranteeSpelling(g, b)
+	t.Spellings.recordGranteeSpelling(g, b)
 }
 
 // unlistGrant deletes the keys that putRecord added beside the value.
-func (t *Transaction) unlistGrant(g entity.Grant) {
+func (w GrantWriter) unlistGrant(g entity.Grant) {
 	expiresAt, buckets := g.GetValidity().ExpiresAt, []keyspace.Bucket{keyspace.Bucket(g.Bucket)}
 	if g.Bucket == 0 {
 		buckets = keyspace.ListPossibleBuckets(expiresAt)
 	}
 	for _, b := range buckets {
-		g.VisitListings(func(l keyspace.Listing) { t.deleteKey(newListingKey(b, l, g.ID)) })
+		g.VisitListings(func(l keyspace.Listing) { w.transaction.deleteKey(newListingKey(b, l, g.ID)) })
 	}
-	t.deleteKey(keyspace.NewExpiryKey(expiresAt, g.ID))
+	w.transaction.deleteKey(keyspace.NewExpiryKey(expiresAt, g.ID))
 }
 
 // RenewRecord moves the end of a grant or a membership to a later time.
-func (t *Transaction) RenewRecord(target entity.Grant, expiresAt model.Time) {
-	t.unlistGrant(target)
+func (w GrantWriter) RenewRecord(target entity.Grant, expiresAt model.Time) {
+	t := w.transaction
+	w.unlistGrant(target)
 	target.ExpiresAtUnixNanos = int64(expiresAt)
 	target.RenewedIndex = t.Summary.Index
 	target.RenewedUnixNanos = int64(t.Summary.Floor)
-	t.putRecord(target)
-	t.recordShape(target, false)
+	w.putRecord(target)
+	w.recordShape(target, false)
 	t.index.Renew(target.ID, t.Summary.Index, expiresAt)
 }
 
 // RevokeRecord ends a grant or a membership that is not yet revoked.
-func (t *Transaction) RevokeRecord(target entity.Grant, revocation *wire.StoredRevocation) {
+func (w GrantWriter) RevokeRecord(target entity.Grant, revocation *wire.StoredRevocation) {
+	t := w.transaction
 	target.RevokedIndex, target.Revocation = t.Summary.Index, revocation
 	t.putValue(newGrantKey(target.ID), target.StoredGrant)
 	t.schedulePurge(&wire.StoredPurgeFrame{IdKey: target.ID.AppendKey(nil)})
@@ -69,7 +79,8 @@ func (t *Transaction) RevokeRecord(target entity.Grant, revocation *wire.StoredR
 }
 
 // RevokeGrantee ends the grants and memberships that a subject or a group's key has at the position of through.
-func (t *Transaction) RevokeGrantee(grantee string, through model.ID, revocation *wire.StoredRevocation) {
+func (w GrantWriter) RevokeGrantee(grantee string, through model.ID, revocation *wire.StoredRevocation) {
+	t := w.transaction
 	key := newSubjectRevocationKey(keyspace.GetLastEndedBucket(t.Summary.Floor), through)
 	t.putValue(key, &wire.StoredSubjectRevocation{Subject: grantee, Index: t.Summary.Index})
 	t.schedulePurge(&wire.StoredPurgeFrame{IdKey: through.AppendKey(nil), Grantee: grantee})

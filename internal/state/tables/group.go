@@ -83,5 +83,13 @@ func (t GroupTable) ScanGroups(name, after string, visit func(*pb.Group) bool) {
 	})
 }
 
+// GroupWriter changes groups.
+type GroupWriter struct {
+	GroupTable
+	transaction *Transaction
+}
+
 // PutGroup creates or replaces a group.
-func (t *Transaction) PutGroup(group *pb.Group) { t.putValue(newGroupKey(group.Name), group) }
+func (w GroupWriter) PutGroup(group *pb.Group) {
+	w.transaction.putValue(newGroupKey(group.Name), group)
+}

@@ -9,9 +9,9 @@ import (
 
 // RecordCreatorAppointment stores whether an admin made the creator of group one of its administrators.
 // Otherwise a provisioner has appointed itself.
-func (t *Transaction) RecordCreatorAppointment(group string, isByAdmin bool) {
-	if t.HasRule(migration.CreatorsNeedProvisionerRole) {
-		t.putValue(newProvisioningKey(infixCreatorAppointment, group), &wire.StoredCreatorAppointment{ByAdmin: isByAdmin})
+func (w GroupWriter) RecordCreatorAppointment(group string, isByAdmin bool) {
+	if w.transaction.HasRule(migration.CreatorsNeedProvisionerRole) {
+		w.transaction.putValue(newProvisioningKey(infixCreatorAppointment, group), &wire.StoredCreatorAppointment{ByAdmin: isByAdmin})
 	}
 }
 

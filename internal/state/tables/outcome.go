@@ -65,19 +65,22 @@ func (r *recentOperations) mayHaveOutcome(id keyspace.OperationID) bool {
 	return isInNewer || isInOlder || !id.IsAfter(r.watermark)
 }
 
+// OutcomeWriter records the outcome of each operation ID.
+type OutcomeWriter struct{ transaction *Transaction }
+
 // PutOutcome is the only way to store an outcome.
-func (t *Transaction) PutOutcome(id keyspace.OperationID, caller string, outcome *wire.StoredOutcome) {
-	t.database.recentOperations.addID(id)
-	t.putValue(newOutcomeKey(id, caller), outcome)
+func (w OutcomeWriter) PutOutcome(id keyspace.OperationID, caller string, outcome *wire.StoredOutcome) {
+	w.transaction.database.recentOperations.addID(id)
+	w.transaction.putValue(newOutcomeKey(id, caller), outcome)
 }
 
 // GetOutcome returns nil if caller has not used id.
-func (t *Transaction) GetOutcome(id keyspace.OperationID, caller string) *wire.StoredOutcome {
-	if !t.database.recentOperations.mayHaveOutcome(id) {
+func (w OutcomeWriter) GetOutcome(id keyspace.OperationID, caller string) *wire.StoredOutcome {
+	if !w.transaction.database.recentOperations.mayHaveOutcome(id) {
 		return nil
 	}
 	recorded := &wire.StoredOutcome{}
-	if !t.getValue(newOutcomeKey(id, caller), recorded) {
+	if !w.transaction.getValue(newOutcomeKey(id, caller), recorded) {
 		return nil
 	}
 	return recorded
@@ -92,8 +95,8 @@ func (v *View) HasOutcome(id keyspace.OperationID, caller string) bool {
 func (s *Summary) ListClosedIDs() []*wire.StoredClosedIDs { return s.closedIDs }
 
 // AddClosedIDs closes a range of operation IDs permanently.
-func (t *Transaction) AddClosedIDs(closed *wire.StoredClosedIDs) {
-	t.Summary.closedIDs = append(slices.Clip(t.Summary.closedIDs), closed)
+func (w OutcomeWriter) AddClosedIDs(closed *wire.StoredClosedIDs) {
+	w.transaction.Summary.closedIDs = append(slices.Clip(w.transaction.Summary.closedIDs), closed)
 }
 
 // requestHashLength suffices because only a caller's own requests are compared.
@@ -101,11 +104,11 @@ const requestHashLength = 16
 
 // HashRequest ignores the letter case of id, the operation ID of write. A Write has no map
 // fields, so its encoding is deterministic.
-func (t *Transaction) HashRequest(write *pb.Write, id string) []byte {
-	encoded := t.encodeValue(write)
+func (w OutcomeWriter) HashRequest(write *pb.Write, id string) []byte {
+	encoded := w.transaction.encodeValue(write)
 	if lowercaseID := strings.ToLower(id); id != lowercaseID {
 		encoded = bytes.Replace(encoded, []byte(id), []byte(lowercaseID), 1)
 	}
 	hash := sha256.Sum256(encoded)
-	return t.copyBytes(hash[:requestHashLength])
+	return w.transaction.copyBytes(hash[:requestHashLength])
 }

@@ -92,7 +92,7 @@ func (w PersonWriter) SetRefusedUserIDs(subject string, digests [][]byte) {
 		return
 	}
 	if suspension := w.view.GetSuspension(subject); len(suspension.UserIdDigests)+len(digests) > 0 {
-		policy := w.transaction.getMutableAccess()
+		policy := w.transaction.Policy.getMutableAccess()
 		policy.SetUserIDsRefused(subject, suspension.UserIdDigests, false)
 		policy.SetUserIDsRefused(subject, digests, true)
 		suspension.UserIdDigests = digests

@@ -123,8 +123,12 @@ func (t EntryTable) FindEntry(field, id string) (*pb.DirectoryEntry, *apierror.E
 	return entry, nil
 }
 
+// DirectoryWriter changes provisioned entries, their assignments and their history.
+type DirectoryWriter struct{ transaction *Transaction }
+
 // PutProvisionedEntry replaces previous, whose revision is 0 for a new entry, and sets the revision of entry.
-func (t *Transaction) PutProvisionedEntry(previous, entry *pb.DirectoryEntry) {
+func (w DirectoryWriter) PutProvisionedEntry(previous, entry *pb.DirectoryEntry) {
+	t := w.transaction
 	if previous.Revision == 0 {
 		size := t.GetEntryTable(entry.Kind).GetSize()
 		size.EntryCount++
@@ -140,7 +144,8 @@ func (t *Transaction) PutProvisionedEntry(previous, entry *pb.DirectoryEntry) {
 }
 
 // DeleteProvisionedEntry also deletes a user's assignments, and records that its subject is free.
-func (t *Transaction) DeleteProvisionedEntry(entry *pb.DirectoryEntry) {
+func (w DirectoryWriter) DeleteProvisionedEntry(entry *pb.DirectoryEntry) {
+	t := w.transaction
 	for _, key := range t.listEntryKeys(entry) {
 		t.deleteValue(key)
 	}
@@ -151,8 +156,8 @@ func (t *Transaction) DeleteProvisionedEntry(entry *pb.DirectoryEntry) {
 		t.deleteValue(newEntryHistoryKey(entry))
 	}
 	if entry.Kind == pb.DirectoryEntry_USER {
-		t.DeleteAssignments(entry.EntryId)
-		t.recordDeletion(entry)
+		w.DeleteAssignments(entry.EntryId)
+		w.recordDeletion(entry)
 	}
 }
 

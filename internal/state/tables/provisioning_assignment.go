@@ -24,12 +24,13 @@ func (v *View) GetAssignments(userID string) *wire.StoredAssignments {
 }
 
 // PutAssignments replaces the list of a user. A new element also needs IndexAssignment.
-func (t *Transaction) PutAssignments(userID string, assignments *wire.StoredAssignments) {
-	t.putValue(newProvisioningKey(infixAssignments, userID), assignments)
+func (w DirectoryWriter) PutAssignments(userID string, assignments *wire.StoredAssignments) {
+	w.transaction.putValue(newProvisioningKey(infixAssignments, userID), assignments)
 }
 
 // CountInactiveAssignments sets how many of assignments no membership charges to a quota. If that is a change, PutAssignments must follow.
-func (t *Transaction) CountInactiveAssignments(assignments *wire.StoredAssignments, inactiveCount int) (isChanged bool) {
+func (w DirectoryWriter) CountInactiveAssignments(assignments *wire.StoredAssignments, inactiveCount int) (isChanged bool) {
+	t := w.transaction
 	if !t.HasRule(migration.InactiveAssignmentsAreCharged) || inactiveCount == int(assignments.InactiveCount) {
 		return false
 	}
@@ -41,36 +42,37 @@ func (t *Transaction) CountInactiveAssignments(assignments *wire.StoredAssignmen
 }
 
 // IndexAssignment lets queries find a user by group. It accompanies PutAssignments.
-func (t *Transaction) IndexAssignment(group, userID string) {
-	t.putKey(newAssignmentKey(group, userID))
+func (w DirectoryWriter) IndexAssignment(group, userID string) {
+	w.transaction.putKey(newAssignmentKey(group, userID))
 }
 
 // RemoveAssignment accompanies every removal of a member, so that no later activation undoes it.
-func (t *Transaction) RemoveAssignment(subject, group string) (isRemoved bool) {
-	user := t.GetUserTable().GetEntry(pb.DirectoryEntry_TARGET, subject)
-	return user.Revision != 0 && t.removeUserAssignment(user.EntryId, group)
+func (w DirectoryWriter) RemoveAssignment(subject, group string) (isRemoved bool) {
+	user := w.transaction.GetUserTable().GetEntry(pb.DirectoryEntry_TARGET, subject)
+	return user.Revision != 0 && w.removeUserAssignment(user.EntryId, group)
 }
 
-func (t *Transaction) removeUserAssignment(userID, group string) (isRemoved bool) {
-	assignments := t.GetAssignments(userID)
+func (w DirectoryWriter) removeUserAssignment(userID, group string) (isRemoved bool) {
+	assignments := w.transaction.GetAssignments(userID)
 	index := slices.Index(assignments.Groups, group)
 	if index < 0 {
 		return false
 	}
 	assignments.Groups = slices.Delete(assignments.Groups, index, index+1)
-	t.CountInactiveAssignments(assignments, min(int(assignments.InactiveCount), len(assignments.Groups)))
-	t.PutAssignments(userID, assignments)
-	t.deleteKey(newAssignmentKey(group, userID))
+	w.CountInactiveAssignments(assignments, min(int(assignments.InactiveCount), len(assignments.Groups)))
+	w.PutAssignments(userID, assignments)
+	w.transaction.deleteKey(newAssignmentKey(group, userID))
 	return true
 }
 
 // DeleteAssignments removes every assignment of a user.
-func (t *Transaction) DeleteAssignments(userID string) {
+func (w DirectoryWriter) DeleteAssignments(userID string) {
+	t := w.transaction
 	if !t.HasRule(migration.AssignmentsAreStored) {
 		return
 	}
 	assignments := t.GetAssignments(userID)
-	t.CountInactiveAssignments(assignments, 0)
+	w.CountInactiveAssignments(assignments, 0)
 	for _, group := range assignments.Groups {
 		t.deleteKey(newAssignmentKey(group, userID))
 	}
@@ -78,6 +80,6 @@ func (t *Transaction) DeleteAssignments(userID string) {
 }
 
 // ListPermanentGroups returns the groups in which subject has a membership that never expires. It reads only the check index.
-func (t *Transaction) ListPermanentGroups(subject string) []string {
-	return t.index.ListGroupsByExpiry(subject, entity.MaxGrantTime, t.Summary.GetHorizon())
+func (w DirectoryWriter) ListPermanentGroups(subject string) []string {
+	return w.transaction.index.ListGroupsByExpiry(subject, entity.MaxGrantTime, w.transaction.Summary.GetHorizon())
 }

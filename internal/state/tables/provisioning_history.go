@@ -29,29 +29,29 @@ func (v *View) GetEntryHistory(entry *pb.DirectoryEntry) *wire.StoredEntryHistor
 }
 
 // PutEntryHistory does nothing before Format4.
-func (t *Transaction) PutEntryHistory(entry *pb.DirectoryEntry, history *wire.StoredEntryHistory) {
-	if t.HasRule(migration.EntriesHaveHistory) {
-		t.putValue(newEntryHistoryKey(entry), history)
+func (w DirectoryWriter) PutEntryHistory(entry *pb.DirectoryEntry, history *wire.StoredEntryHistory) {
+	if w.transaction.HasRule(migration.EntriesHaveHistory) {
+		w.transaction.putValue(newEntryHistoryKey(entry), history)
 	}
 }
 
 // RecordMemberRemoval accompanies every removal of a member, whether or not it had a membership.
-func (t *Transaction) RecordMemberRemoval(request entity.MemberRequest) {
-	if !t.HasRule(migration.EntriesHaveHistory) {
+func (w DirectoryWriter) RecordMemberRemoval(request entity.MemberRequest) {
+	if !w.transaction.HasRule(migration.EntriesHaveHistory) {
 		return
 	}
 	kind, target := pb.DirectoryEntry_USER, request.GetSubject()
 	if request.GetMemberGroup() != "" {
 		kind, target = pb.DirectoryEntry_GROUP, request.GetMemberGroup()
 	}
-	if entry := t.GetEntryTable(kind).GetEntry(pb.DirectoryEntry_TARGET, target); entry.Revision != 0 {
-		t.RecordEntryRemoval(entry, request.GetGroup())
+	if entry := w.transaction.GetEntryTable(kind).GetEntry(pb.DirectoryEntry_TARGET, target); entry.Revision != 0 {
+		w.RecordEntryRemoval(entry, request.GetGroup())
 	}
 }
 
 // RecordEntryRemoval records that entry leaves group, or is deactivated if group is empty.
-func (t *Transaction) RecordEntryRemoval(entry *pb.DirectoryEntry, group string) {
-	history := t.GetEntryHistory(entry)
+func (w DirectoryWriter) RecordEntryRemoval(entry *pb.DirectoryEntry, group string) {
+	history := w.transaction.GetEntryHistory(entry)
 	history.Removals = slices.DeleteFunc(
 		history.Removals,
 		func(removal *wire.StoredEntryHistory_Removal) bool { return removal.Group == group },
@@ -59,8 +59,8 @@ func (t *Transaction) RecordEntryRemoval(entry *pb.DirectoryEntry, group string)
 	if len(history.Removals) == maxRemovalCount {
 		history.DroppedIndex, history.Removals = history.Removals[0].Index, history.Removals[1:]
 	}
-	history.Removals = append(history.Removals, &wire.StoredEntryHistory_Removal{Group: group, Index: t.Summary.Index})
-	t.PutEntryHistory(entry, history)
+	history.Removals = append(history.Removals, &wire.StoredEntryHistory_Removal{Group: group, Index: w.transaction.Summary.Index})
+	w.PutEntryHistory(entry, history)
 }
 
 // CheckNoLaterRemoval refuses a write that would undo a RecordEntryRemoval after readIndex, unless that is 0.
@@ -94,10 +94,10 @@ func (v *View) CheckNoLaterRelease(subject string, readIndex uint64) *apierror.E
 }
 
 // RecordReplacement records that the members of group are being replaced.
-func (t *Transaction) RecordReplacement(group *pb.DirectoryEntry) {
-	history := t.GetEntryHistory(group)
-	history.PreviousReplacementIndex, history.ReplacementIndex = history.ReplacementIndex, t.Summary.Index
-	t.PutEntryHistory(group, history)
+func (w DirectoryWriter) RecordReplacement(group *pb.DirectoryEntry) {
+	history := w.transaction.GetEntryHistory(group)
+	history.PreviousReplacementIndex, history.ReplacementIndex = history.ReplacementIndex, w.transaction.Summary.Index
+	w.PutEntryHistory(group, history)
 }
 
 // CheckNoLaterReplacement refuses an addition if another caller's RecordReplacement has followed its read_index.

@@ -27,9 +27,9 @@ func decodeReuse(history *wire.StoredSubjectHistory) access.Reuse {
 }
 
 // PutReuse stores a history whose reuse is new or has moved, and applies it to the access policy.
-func (t *Transaction) PutReuse(subject string, history *wire.StoredSubjectHistory) {
-	t.putValue(newProvisioningKey(infixSubjectHistory, subject), history)
-	t.getMutableAccess().RecordReuse(subject, decodeReuse(history))
+func (w DirectoryWriter) PutReuse(subject string, history *wire.StoredSubjectHistory) {
+	w.transaction.putValue(newProvisioningKey(infixSubjectHistory, subject), history)
+	w.transaction.Policy.getMutableAccess().RecordReuse(subject, decodeReuse(history))
 }
 
 func (l loader) loadReuses(policy *access.Policy) {
@@ -45,7 +45,8 @@ func (l loader) loadReuses(policy *access.Policy) {
 }
 
 // ReleaseSubject does nothing for the empty entry that precedes a new user.
-func (t *Transaction) ReleaseSubject(user *pb.DirectoryEntry) {
+func (w DirectoryWriter) ReleaseSubject(user *pb.DirectoryEntry) {
+	t := w.transaction
 	if user.Revision != 0 {
 		history := t.GetSubjectHistory(user.Target)
 		history.FormerEntryId, history.FormerUserGeneration = user.EntryId, t.GetEntryHistory(user).UserGeneration
@@ -57,17 +58,18 @@ func (t *Transaction) ReleaseSubject(user *pb.DirectoryEntry) {
 }
 
 // recordDeletion keeps what a later user with the same subject or external ID is judged by.
-func (t *Transaction) recordDeletion(user *pb.DirectoryEntry) {
+func (w DirectoryWriter) recordDeletion(user *pb.DirectoryEntry) {
+	t := w.transaction
 	if !t.HasRule(migration.SubjectsHaveHistory) {
 		return
 	}
-	t.ReleaseSubject(user)
+	w.ReleaseSubject(user)
 	if t.HasRule(migration.UsersShareExternalIDs) {
 		history := t.GetSubjectHistory(user.Target)
 		history.FormerExternalId = user.ExternalId
 		t.putValue(newProvisioningKey(infixSubjectHistory, user.Target), history)
 	}
-	t.RecordSuspendedUser(user.ExternalId, user.Target)
+	w.RecordSuspendedUser(user.ExternalId, user.Target)
 }
 
 // findExternalID returns that of the subject's present user, or else of its deleted one.
@@ -82,13 +84,14 @@ func (v *View) findExternalID(subject string) string {
 }
 
 // RecordSuspendedUser lets an admin's suspension of subject, if there is one, follow the person with externalID.
-func (t *Transaction) RecordSuspendedUser(externalID, subject string) {
-	if externalID != "" && t.IsSuspendedByAdmin(subject, "") {
-		t.putValue(newProvisioningKey(infixSuspendedUser, externalID), &wire.StoredSuspendedUser{Subject: subject})
+func (w DirectoryWriter) RecordSuspendedUser(externalID, subject string) {
+	if externalID != "" && w.transaction.IsSuspendedByAdmin(subject, "") {
+		w.transaction.putValue(newProvisioningKey(infixSuspendedUser, externalID), &wire.StoredSuspendedUser{Subject: subject})
 	}
 }
 
-func (t *Transaction) deleteSuspendedUser(subject string) {
+func (w DirectoryWriter) deleteSuspendedUser(subject string) {
+	t := w.transaction
 	if !t.HasRule(migration.SuspensionsFollowPerson) {
 		return
 	}
@@ -152,7 +155,8 @@ func (t GroupTable) DropFormerAdministrators(group *pb.Group) {
 
 // RecordAdminsChange accompanies the appointment of subject, which is empty
 // for a credential group, in a group that has passed DropFormerAdministrators.
-func (t *Transaction) RecordAdminsChange(group, subject string) {
+func (w DirectoryWriter) RecordAdminsChange(group, subject string) {
+	t := w.transaction
 	if t.HasRule(migration.UncertainHolderHasDormantRights) {
 		t.putValue(newAppointmentKey(group, subject), &wire.StoredAdminsChange{Index: t.Summary.Index})
 	} else if t.HasRule(migration.SubjectsHaveHistory) {

@@ -205,12 +205,12 @@ func (p purger) removeRecord(g entity.Grant) {
 	if len(g.RequestKey) > 0 {
 		// The request's state was derived from its grant.
 		if q, exists := p.Requests.FindRequest(entity.ParseOptionalID(g.RequestKey)); exists {
-			p.PutRequest(q)
+			p.Requests.PutRequest(q)
 		}
 	}
-	p.releaseQuotas(g)
-	p.releaseShape(g)
-	p.unlistGrant(g)
+	p.Quotas.releaseQuotas(g)
+	p.Grants.releaseShape(g)
+	p.Grants.unlistGrant(g)
 	p.deleteValue(newGrantKey(g.ID))
 	p.purged.addGrant(g.ID, p.Grants.GetRevokedIndex(g.ID))
 	p.index.Remove(g.ID)

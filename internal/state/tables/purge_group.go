@@ -32,7 +32,7 @@ func (p purger) advanceAssignmentPurge(frame *wire.StoredPurgeFrame) {
 	})
 	if userID == "" {
 		p.popFrame()
-	} else if !p.removeUserAssignment(userID, frame.AssignedGroup) {
+	} else if !p.Directory.removeUserAssignment(userID, frame.AssignedGroup) {
 		p.deleteKey(frame.AfterKey)
 	}
 }

@@ -155,18 +155,24 @@ func (t QuotaTable) ListChargedQuotas(g entity.Grant) (quotas []Quota) {
 	return quotas
 }
 
+// QuotaWriter changes quotas.
+type QuotaWriter struct {
+	QuotaTable
+	transaction *Transaction
+}
+
 // releaseQuotas follows the removal of g before its expiry.
-func (t *Transaction) releaseQuotas(g entity.Grant) {
-	for _, q := range t.Quotas.ListChargedQuotas(g) {
+func (w QuotaWriter) releaseQuotas(g entity.Grant) {
+	for _, q := range w.ListChargedQuotas(g) {
 		q.AddUsage(keyspace.Bucket(g.Bucket), q.Subject != g.Issuer, -1, -g.QuotaBytes)
-		t.putValue(newQuotaKey(q.Subject), q.StoredQuota)
+		w.transaction.putValue(newQuotaKey(q.Subject), q.StoredQuota)
 	}
 }
 
 // PutQuotas stores each of quotas.
-func (t *Transaction) PutQuotas(quotas []Quota) {
+func (w QuotaWriter) PutQuotas(quotas []Quota) {
 	for _, q := range quotas {
-		t.putValue(newQuotaKey(q.Subject), q.StoredQuota)
+		w.transaction.putValue(newQuotaKey(q.Subject), q.StoredQuota)
 	}
 }
 
@@ -195,18 +201,19 @@ func (t QuotaTable) ScanQuotas(firstSubject string, limit int, visit func(Quota)
 }
 
 // RecordQuotaUtilization updates the peak utilization with a quota that was just charged or refused.
-func (t *Transaction) RecordQuotaUtilization(quota *pb.Quota) {
-	if s := t.Summary; quota.Utilization >= s.GetPeakQuotaUtilization() || quota.Subject == s.quotaPeak.GetSubject() {
+func (w QuotaWriter) RecordQuotaUtilization(quota *pb.Quota) {
+	if s := w.transaction.Summary; quota.Utilization >= s.GetPeakQuotaUtilization() || quota.Subject == s.quotaPeak.GetSubject() {
 		s.quotaPeak = &wire.StoredQuotaPeak{Subject: quota.Subject, Utilization: quota.Utilization, FloorUnixNanos: int64(s.Floor)}
 	}
 }
 
 // UpdateQuotaLimit replaces the limit of subject, or the default limit if subject is empty. A nil limit is no override.
-func (t *Transaction) UpdateQuotaLimit(subject string, getNewLimit func(previous *pb.QuotaAmount) *pb.QuotaAmount) {
+func (w QuotaWriter) UpdateQuotaLimit(subject string, getNewLimit func(previous *pb.QuotaAmount) *pb.QuotaAmount) {
+	t := w.transaction
 	if subject == "" {
 		t.Summary.defaultQuota = getNewLimit(t.Summary.defaultQuota)
 	} else {
-		q := t.Quotas.GetQuota(subject)
+		q := w.GetQuota(subject)
 		q.Limit = getNewLimit(q.Limit)
 		t.putValue(newQuotaKey(subject), q.StoredQuota)
 	}

@@ -120,34 +120,42 @@ func (t RequestTable) ScanStoredRequests(visit func(entity.Request)) {
 	})
 }
 
+// RequestWriter changes access requests and their listings.
+type RequestWriter struct {
+	RequestTable
+	transaction *Transaction
+}
+
 // PutRequest creates or replaces a request.
-func (t *Transaction) PutRequest(q entity.Request) { t.putValue(newRequestKey(q.ID), q.Stored) }
+func (w RequestWriter) PutRequest(q entity.Request) {
+	w.transaction.putValue(newRequestKey(q.ID), q.Stored)
+}
 
 // AddToListing lets l find q.
-func (t *Transaction) AddToListing(q entity.Request, l keyspace.Listing) {
-	t.putKey(newListingKey(q.GetBucket(), l, q.ID))
+func (w RequestWriter) AddToListing(q entity.Request, l keyspace.Listing) {
+	w.transaction.putKey(newListingKey(q.GetBucket(), l, q.ID))
 	if l == keyspace.PendingListing {
-		t.recordSpelling(q.Requester, q.GetBucket(), maxSpellingCount)
+		w.transaction.Spellings.recordSpelling(q.Requester, q.GetBucket(), maxSpellingCount)
 	}
 }
 
 // RequeueNotification also lists q as unnotified in the bucket b. The key stays until b is reclaimed.
-func (t *Transaction) RequeueNotification(q entity.Request, b keyspace.Bucket) {
-	t.putKey(newListingKey(b, keyspace.UnnotifiedListing, q.ID))
+func (w RequestWriter) RequeueNotification(q entity.Request, b keyspace.Bucket) {
+	w.transaction.putKey(newListingKey(b, keyspace.UnnotifiedListing, q.ID))
 }
 
 // RemoveFromListing undoes AddToListing.
-func (t *Transaction) RemoveFromListing(q entity.Request, l keyspace.Listing) {
-	t.deleteKey(newListingKey(q.GetBucket(), l, q.ID))
+func (w RequestWriter) RemoveFromListing(q entity.Request, l keyspace.Listing) {
+	w.transaction.deleteKey(newListingKey(q.GetBucket(), l, q.ID))
 }
 
 // PutPendingRequests replaces the candidates of ListPendingRequests for subject.
-func (t *Transaction) PutPendingRequests(subject string, requests []entity.Request) {
+func (w RequestWriter) PutPendingRequests(subject string, requests []entity.Request) {
 	var candidates wire.StoredPendingRequests
 	for _, request := range requests {
 		candidates.RequestKeys = append(candidates.RequestKeys, request.ID.AppendKey(nil))
 	}
-	t.putValue(newPendingRequestsKey(subject), &candidates)
+	w.transaction.putValue(newPendingRequestsKey(subject), &candidates)
 }
 
 // GetRequestQuota returns the token buckets of subject. The empty value is full.
@@ -158,8 +166,8 @@ func (t RequestTable) GetRequestQuota(subject string) *wire.StoredRequestQuota {
 }
 
 // PutRequestQuota replaces the token buckets of subject.
-func (t *Transaction) PutRequestQuota(subject string, quota *wire.StoredRequestQuota) {
-	t.putValue(newRequestQuotaKey(subject), quota)
+func (w RequestWriter) PutRequestQuota(subject string, quota *wire.StoredRequestQuota) {
+	w.transaction.putValue(newRequestQuotaKey(subject), quota)
 }
 
 func newRequestQuotaKey(subject string) []byte {
@@ -176,12 +184,12 @@ func (t RequestTable) FindRequestOfGrant(g entity.Grant) (entity.Request, bool) 
 
 // ListRequestIDs includes the requests of this transaction, which a scan does not see,
 // because replicas divide the log into transactions differently. An ID can occur twice.
-func (t *Transaction) ListRequestIDs() (ids []model.ID) {
-	t.scanPrefix([]byte{keyspace.PrefixRequest}, func(key, _ []byte) bool {
+func (w RequestWriter) ListRequestIDs() (ids []model.ID) {
+	w.transaction.scanPrefix([]byte{keyspace.PrefixRequest}, func(key, _ []byte) bool {
 		ids = append(ids, parseTrailingID(key))
 		return true
 	})
-	for _, c := range t.changes {
+	for _, c := range w.transaction.changes {
 		if c.key[0] == keyspace.PrefixRequest {
 			ids = append(ids, parseTrailingID(c.key))
 		}

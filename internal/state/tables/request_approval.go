@@ -28,7 +28,8 @@ func (v *View) getStoredReinstatements(subject string) uint64 {
 	return stored.Count
 }
 
-func (t *Transaction) countReinstatement(subject string) {
+func (w RequestWriter) countReinstatement(subject string) {
+	t := w.transaction
 	if t.HasRule(migration.VoidApprovalsStayVoid) {
 		t.putValue(newReinstatementsKey(subject), &wire.StoredReinstatements{Count: t.getStoredReinstatements(subject) + 1})
 	}

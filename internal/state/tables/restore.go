@@ -29,14 +29,18 @@ func (s *Summary) CheckNotLastAdmin(subjects ...string) *apierror.Error {
 	return s.Access.CheckNotLastAdmin(subjects, s.Access.GetRecoverySubject())
 }
 
+// RestoreWriter moves the state to an earlier time floor during a restore.
+type RestoreWriter struct{ transaction *Transaction }
+
 // storeRequestEnds stores the ends that the floor alone implies. It deletes the
 // requests that no longer exist, which a lower floor would show again.
-func (t *Transaction) storeRequestEnds() {
-	for _, id := range t.ListRequestIDs() {
+func (w RestoreWriter) storeRequestEnds() {
+	t := w.transaction
+	for _, id := range t.Requests.ListRequestIDs() {
 		if q, exists := t.Requests.FindRequest(id); !exists {
 			t.deleteKey(newRequestKey(id))
 		} else if q.State != pb.AccessRequest_ACTIVE {
-			t.PutRequest(q)
+			t.Requests.PutRequest(q)
 		}
 	}
 }
@@ -44,7 +48,8 @@ func (t *Transaction) storeRequestEnds() {
 // LowerReuseTimes moves each reuse after presentTime to presentTime. A reuse
 // in the future would refuse the present user's new certificates until then. The former user's
 // credentials may still carry the times that the wrong clocks showed, so those issue times stay refused.
-func (t *Transaction) LowerReuseTimes(lastCorrectTime, presentTime model.Time) {
+func (w RestoreWriter) LowerReuseTimes(lastCorrectTime, presentTime model.Time) {
+	t := w.transaction
 	firstWrongTime := int64(t.Summary.Floor.Add(-presentTime.Sub(lastCorrectTime)))
 	for _, subject := range t.Summary.Access.ListSubjectsReusedAfter(presentTime) {
 		history := t.GetSubjectHistory(subject)
@@ -53,24 +58,25 @@ func (t *Transaction) LowerReuseTimes(lastCorrectTime, presentTime model.Time) {
 			history.RefusedEndUnixNanos = max(history.RefusedEndUnixNanos, history.ReusedUnixNanos)
 		}
 		history.ReusedUnixNanos = int64(presentTime)
-		t.PutReuse(subject, history)
+		t.Directory.PutReuse(subject, history)
 	}
 }
 
 // LowerFloor first stores everything that the old floor only implied. It calls closeOperation
 // for each audited write after floor, because the lower watermark admits its ID again.
-func (t *Transaction) LowerFloor(
+func (w RestoreWriter) LowerFloor(
 	floor, presentTime model.Time,
 	closeOperation func(caller string, write *pb.Write),
 ) (endedGrantCount int) {
-	t.storeRequestEnds()
-	t.recordReclaimedImports()
-	endedGrantCount = t.endGrantsAfter(floor, presentTime)
-	t.lowerPurgeTimes(presentTime)
+	t := w.transaction
+	w.storeRequestEnds()
+	t.Imports.recordReclaimedImports()
+	endedGrantCount = w.endGrantsAfter(floor, presentTime)
+	w.lowerPurgeTimes(presentTime)
 	// The revocations of tokens that had expired by the old floor may be deleted. The cutoff refuses
 	// all such tokens of a provider with a correct clock, and the audit log names those of any other.
-	t.putValue(tokenCutoffKey, t.getMutableAccess().Tokens.RaiseTokenCutoff(presentTime, t.Summary.Floor))
-	t.rewindAudit(floor, closeOperation)
+	t.putValue(tokenCutoffKey, t.Policy.getMutableAccess().Tokens.RaiseTokenCutoff(presentTime, t.Summary.Floor))
+	w.rewindAudit(floor, closeOperation)
 	// The accepted time may be the wrong one, and would admit the same step again.
 	t.Summary.Floor, t.Summary.AcceptedTime = floor, 0
 	t.Summary.dataLoss.latestTime = min(t.Summary.dataLoss.latestTime, floor)
@@ -79,7 +85,8 @@ func (t *Transaction) LowerFloor(
 
 // endGrantsAfter ends the grants that have expired by the old floor, started between floor and it, or were renewed after
 // presentTime. Their validity may count from a wrong time, which would otherwise recur in the future.
-func (t *Transaction) endGrantsAfter(floor, presentTime model.Time) (endedCount int) {
+func (w RestoreWriter) endGrantsAfter(floor, presentTime model.Time) (endedCount int) {
+	t := w.transaction
 	oldFloor, shortenedEnds, isEndedMembership := t.Summary.Floor, map[model.ID]model.Time{}, map[model.ID]bool{}
 	endGrant := func(g entity.Grant, replaceablePath []model.ID) {
 		key, period := newGrantKey(g.ID), g.GetValidity()
@@ -87,7 +94,7 @@ func (t *Transaction) endGrantsAfter(floor, presentTime model.Time) (endedCount 
 			presentTime < model.Time(
 				g.RenewedUnixNanos,
 			) || slices.ContainsFunc(replaceablePath, func(id model.ID) bool { return isEndedMembership[id] })
-		t.shortenGrant(g, replaceablePath, floor, shortenedEnds)
+		w.shortenGrant(g, replaceablePath, floor, shortenedEnds)
 		if hasEnded && g.MemberOf != "" {
 			isEndedMembership[g.ID] = true
 		}
@@ -128,7 +135,8 @@ func (t *Transaction) endGrantsAfter(floor, presentTime model.Time) (endedCount 
 // shortenGrant counts a renewal after floor from floor, because the clocks may have been ahead by the difference.
 // It keeps g within the shortenedEnds of its parent and its memberships, and adds its own.
 // The listing entries and the quota keep their bucket, which is an upper bound of the end.
-func (t *Transaction) shortenGrant(g entity.Grant, replaceablePath []model.ID, floor model.Time, shortenedEnds map[model.ID]model.Time) {
+func (w RestoreWriter) shortenGrant(g entity.Grant, replaceablePath []model.ID, floor model.Time, shortenedEnds map[model.ID]model.Time) {
+	t := w.transaction
 	period := g.GetValidity()
 	end := period.ExpiresAt
 	if renewedAt := model.Time(g.RenewedUnixNanos); period.NotBefore <= floor && floor < renewedAt {
@@ -148,7 +156,7 @@ func (t *Transaction) shortenGrant(g entity.Grant, replaceablePath []model.ID, f
 	if q, exists := t.Requests.FindRequestOfGrant(g); exists {
 		// An active request must not outlast its grant, which an extension renews.
 		q.ExpiresAt = end.ToProto()
-		t.PutRequest(q)
+		t.Requests.PutRequest(q)
 	}
 	shortenedEnds[g.ID], g.ExpiresAtUnixNanos = end, int64(end)
 	t.putValue(newGrantKey(g.ID), g.StoredGrant)
@@ -156,7 +164,8 @@ func (t *Transaction) shortenGrant(g entity.Grant, replaceablePath []model.ID, f
 	t.putKey(keyspace.NewExpiryKey(end, g.ID))
 }
 
-func (t *Transaction) rewindAudit(floor model.Time, closeOperation func(caller string, write *pb.Write)) {
+func (w RestoreWriter) rewindAudit(floor model.Time, closeOperation func(caller string, write *pb.Write)) {
+	t := w.transaction
 	log := t.NewAuditReader(auditlog.NoArchive{})
 	log.LowerFloor(auditWriter{t}, floor, func(record *pb.AuditRecord) {
 		for _, call := range record.GetCalls() {
@@ -164,7 +173,7 @@ func (t *Transaction) rewindAudit(floor model.Time, closeOperation func(caller s
 				closeOperation(call.GetCaller().GetSubject(), event.GetWrite())
 				if id := event.GetWrite().GetRevokeToken().GetTokenId(); id != "" && event.ErrorReason == "" &&
 					!t.Summary.Access.Tokens.IsTokenRevoked(id) {
-					t.putRevokedToken(access.RevokedToken{ID: id, Revoker: call.GetCaller().GetSubject()})
+					t.Policy.putRevokedToken(access.RevokedToken{ID: id, Revoker: call.GetCaller().GetSubject()})
 				}
 			}
 		}

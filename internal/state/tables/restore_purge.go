@@ -9,7 +9,8 @@ import (
 )
 
 // lowerPurgeTimes treats each revocation after presentTime as one at presentTime. The purge would otherwise wait for the wrong time.
-func (t *Transaction) lowerPurgeTimes(presentTime model.Time) {
+func (w RestoreWriter) lowerPurgeTimes(presentTime model.Time) {
+	t := w.transaction
 	progress, dueTime := &t.Summary.purge, presentTime.Add(PurgeDelay)
 	dueBucket := keyspace.GetLastEndedBucket(dueTime)
 	progress.pausedUntil = min(progress.pausedUntil, presentTime.Add(PurgePause))

@@ -32,8 +32,12 @@ func (v *View) getSpellings(l keyspace.Listing) *wire.StoredSpellings {
 	return stored
 }
 
+// SpellingWriter records the spellings of a subject that differ only in letter case.
+type SpellingWriter struct{ transaction *Transaction }
+
 // recordSpelling lets ListCaseVariants find subject for as long as the bucket b is retained.
-func (t *Transaction) recordSpelling(subject string, b keyspace.Bucket, maxCount int) {
+func (w SpellingWriter) recordSpelling(subject string, b keyspace.Bucket, maxCount int) {
+	t := w.transaction
 	lowercase := model.LowercaseASCII(subject)
 	if _, isGroup := model.ParseGroupKey(subject); isGroup || lowercase == subject || !t.HasRule(migration.OffboardingIgnoresCase) {
 		return
@@ -53,11 +57,11 @@ func (t *Transaction) recordSpelling(subject string, b keyspace.Bucket, maxCount
 	t.putValue(newSpellingsKey(l), stored)
 }
 
-func (t *Transaction) recordGranteeSpelling(g entity.Grant, b keyspace.Bucket) {
+func (w SpellingWriter) recordGranteeSpelling(g entity.Grant, b keyspace.Bucket) {
 	if isDelegation := len(g.ParentKey) > 0 && len(g.RequestKey) == 0; isDelegation {
-		t.recordSpelling(g.Subject, b, maxDelegatedSpellingCount)
+		w.recordSpelling(g.Subject, b, maxDelegatedSpellingCount)
 	} else {
-		t.recordSpelling(g.Subject, b, maxSpellingCount)
+		w.recordSpelling(g.Subject, b, maxSpellingCount)
 	}
 }
 
@@ -68,21 +72,22 @@ func (s sweeper) deleteEndedSpellings(l keyspace.Listing) {
 }
 
 // ListCaseVariants returns, in order, the other subjects with the same lowercase form that can have a grant, request, role or suspension.
-func (t *Transaction) ListCaseVariants(subject string) []string {
+func (w SpellingWriter) ListCaseVariants(subject string) []string {
 	lowercase := model.LowercaseASCII(subject)
-	known := t.Summary.Access.ListKnownSpellings(lowercase)
+	known := w.transaction.Summary.Access.ListKnownSpellings(lowercase)
 	variants := append([]string{lowercase}, known[:min(len(known), maxPolicySpellingCount)]...)
-	for _, spelling := range t.getSpellings(keyspace.NewListing(keyspace.ListingOfSpellings, lowercase)).Spellings {
+	for _, spelling := range w.transaction.getSpellings(keyspace.NewListing(keyspace.ListingOfSpellings, lowercase)).Spellings {
 		variants = append(variants, spelling.Subject)
 	}
-	variants = append(variants, t.listEarlierSpellings(subject, variants)...)
+	variants = append(variants, w.listEarlierSpellings(subject, variants)...)
 	return slices.DeleteFunc(entity.SortDistinct(variants), func(variant string) bool {
 		return variant == subject || model.LowercaseASCII(variant) != lowercase
 	})
 }
 
 // listEarlierSpellings returns the other spellings of subject, except known, that hold a live grant or membership from before Format4.
-func (t *Transaction) listEarlierSpellings(subject string, known []string) (spellings []string) {
+func (w SpellingWriter) listEarlierSpellings(subject string, known []string) (spellings []string) {
+	t := w.transaction
 	if t.Summary.format4Index == 0 {
 		return nil
 	}
@@ -124,24 +129,25 @@ func (v *View) isBeforeUpgradeAndOffboarding(q entity.Request) bool {
 }
 
 // RefuseCaseVariants extends the suspension of subject to the credentials of all subjects with the same lowercase form.
-func (t *Transaction) RefuseCaseVariants(subject string) {
-	if t.Summary.Access.FindSuspendedSpelling(subject) != subject {
-		t.AdmitCaseVariants(subject)
-		t.setSuspensionIgnoresCase(subject, true)
-		t.countReinstatement(access.GetAnyCaseKey(subject))
+func (w SpellingWriter) RefuseCaseVariants(subject string) {
+	if w.transaction.Summary.Access.FindSuspendedSpelling(subject) != subject {
+		w.AdmitCaseVariants(subject)
+		w.setSuspensionIgnoresCase(subject, true)
+		w.transaction.Requests.countReinstatement(access.GetAnyCaseKey(subject))
 	}
 }
 
 // AdmitCaseVariants undoes RefuseCaseVariants for any spelling of subject.
-func (t *Transaction) AdmitCaseVariants(subject string) {
-	if suspended := t.Summary.Access.FindSuspendedSpelling(subject); suspended != "" {
-		t.setSuspensionIgnoresCase(suspended, false)
+func (w SpellingWriter) AdmitCaseVariants(subject string) {
+	if suspended := w.transaction.Summary.Access.FindSuspendedSpelling(subject); suspended != "" {
+		w.setSuspensionIgnoresCase(suspended, false)
 	}
 }
 
-func (t *Transaction) setSuspensionIgnoresCase(subject string, ignoresCase bool) {
+func (w SpellingWriter) setSuspensionIgnoresCase(subject string, ignoresCase bool) {
+	t := w.transaction
 	suspension := t.GetSuspension(subject)
 	suspension.IgnoresCase = ignoresCase
 	t.putValue(newSuspensionKey(subject), suspension)
-	t.getMutableAccess().SetSuspensionIgnoresCase(subject, ignoresCase)
+	t.Policy.getMutableAccess().SetSuspensionIgnoresCase(subject, ignoresCase)
 }

@@ -27,15 +27,15 @@ func (l loader) loadRevokedTokens(policy *access.Policy) {
 }
 
 // RevokeToken refuses a token that is not revoked yet, and deletes some that have expired.
-func (t *Transaction) RevokeToken(token access.RevokedToken) {
-	policy := t.getMutableAccess()
-	for _, expired := range policy.Tokens.RemoveExpiredTokens(t.Summary.Floor, purgedTokensPerRevocation) {
-		t.deleteKey(newRevokedTokenKey(expired))
+func (w PolicyWriter) RevokeToken(token access.RevokedToken) {
+	policy := w.getMutableAccess()
+	for _, expired := range policy.Tokens.RemoveExpiredTokens(w.transaction.Summary.Floor, purgedTokensPerRevocation) {
+		w.transaction.deleteKey(newRevokedTokenKey(expired))
 	}
-	t.putRevokedToken(token)
+	w.putRevokedToken(token)
 }
 
-func (t *Transaction) putRevokedToken(token access.RevokedToken) {
-	t.getMutableAccess().Tokens.RevokeToken(token)
-	t.putKey(newRevokedTokenKey(token))
+func (w PolicyWriter) putRevokedToken(token access.RevokedToken) {
+	w.getMutableAccess().Tokens.RevokeToken(token)
+	w.transaction.putKey(newRevokedTokenKey(token))
 }

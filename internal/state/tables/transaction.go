@@ -21,6 +21,22 @@ import (
 type Transaction struct {
 	*View
 	*workspace
+
+	// Each feature has a writer. One that has the name of a table of View also has the methods of that table.
+	Grants       GrantWriter
+	Imports      ImportWriter
+	Groups       GroupWriter
+	ActionSets   ActionSetWriter
+	Entitlements EntitlementWriter
+	Requests     RequestWriter
+	Quotas       QuotaWriter
+	Policy       PolicyWriter
+	Spellings    SpellingWriter
+	Directory    DirectoryWriter
+	Cluster      ClusterWriter
+	Outcomes     OutcomeWriter
+	Restore      RestoreWriter
+
 	database *Database
 	// batch receives range deletes directly, so they precede every element of changes.
 	batch kv.Batch
@@ -60,7 +76,24 @@ func (d *Database) NewTransaction(summary *Summary) *Transaction {
 		writerStepCount: d.index.GetWriterStepCount(),
 	}
 	t.uncommitted = d.workspace.values
+	t.attachWriters()
 	return t
+}
+
+func (t *Transaction) attachWriters() {
+	t.Grants = GrantWriter{t.View.Grants, t}
+	t.Imports = ImportWriter{t}
+	t.Groups = GroupWriter{t.View.Groups, t}
+	t.ActionSets = ActionSetWriter{t.View.ActionSets, t}
+	t.Entitlements = EntitlementWriter{t}
+	t.Requests = RequestWriter{t.View.Requests, t}
+	t.Quotas = QuotaWriter{t.View.Quotas, t}
+	t.Policy = PolicyWriter{t}
+	t.Spellings = SpellingWriter{t}
+	t.Directory = DirectoryWriter{t}
+	t.Cluster = ClusterWriter{t}
+	t.Outcomes = OutcomeWriter{t}
+	t.Restore = RestoreWriter{t}
 }
 
 // BeginEntry moves the summary to the next log entry.

@@ -20,19 +20,21 @@ func listRemovedAuthorities(record *pb.TrustRecord) [][]byte {
 }
 
 // PutTrustRecord replaces the trust record, and retains record.
-func (t *Transaction) PutTrustRecord(record *pb.TrustRecord) {
+func (w ClusterWriter) PutTrustRecord(record *pb.TrustRecord) {
+	t := w.transaction
 	if removed := listRemovedAuthorities(record); !slices.EqualFunc(removed, listRemovedAuthorities(t.Summary.Trust), bytes.Equal) {
-		t.getMutableAccess().SetRemovedAuthorities(removed)
+		t.Policy.getMutableAccess().SetRemovedAuthorities(removed)
 	}
 	t.Summary.Trust, t.Summary.Nodes = record, record.Nodes
 	t.putValue(nodesKey, record)
 }
 
 // SetNodes replaces the nodes of the trust record, and retains nodes.
-func (t *Transaction) SetNodes(nodes []*pb.Node) { t.PutTrustRecord(t.NewTrustRecord(nodes)) }
+func (w ClusterWriter) SetNodes(nodes []*pb.Node) { w.PutTrustRecord(w.NewTrustRecord(nodes)) }
 
 // NewTrustRecord returns the next generation of the trust record, with nodes.
-func (t *Transaction) NewTrustRecord(nodes []*pb.Node) *pb.TrustRecord {
+func (w ClusterWriter) NewTrustRecord(nodes []*pb.Node) *pb.TrustRecord {
+	t := w.transaction
 	next := &pb.TrustRecord{Nodes: nodes}
 	// The nodes with which a cluster is founded are generation 0.
 	if t.HasRule(migration.TrustRecordHasGenerations) && len(t.Summary.Nodes) > 0 {

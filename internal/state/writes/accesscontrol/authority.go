@@ -58,12 +58,12 @@ func (o retireAuthorityOperation) ExecuteWrite(e *execution.Context) *apierror.E
 			"this authority issued the caller's own certificate; use a certificate of another")
 	}
 	e.RecordRemoval(&pb.Removal{Matched: !e.Summary.Access.IsAuthorityRetired(fingerprint)})
-	e.RetireAuthority(fingerprint)
+	e.Policy.RetireAuthority(fingerprint)
 	if e.HasRule(migration.TrustRecordHasGenerations) {
 		next := trust.BeginGeneration(e.Summary.Trust)
 		trust.RetireAuthority(next, fingerprint)
 		trust.RetireServerKeys(next, o.GetServerKeys().GetRetirements())
-		e.PutTrustRecord(next)
+		e.Cluster.PutTrustRecord(next)
 	}
 	return nil
 }

@@ -36,8 +36,8 @@ func (o recordAuthorityScopesOperation) ExecuteWrite(e *execution.Context) *apie
 		return apierror.NewForField(apierror.NotFound, "node", "%s is not a voter", model.Quote(o.Node))
 	}
 	for _, voter := range e.Summary.ListForeignScopedVoters() {
-		e.PutAuthorityScopes(voter, nil)
+		e.Policy.PutAuthorityScopes(voter, nil)
 	}
-	e.PutAuthorityScopes(o.Node, o.Scopes)
+	e.Policy.PutAuthorityScopes(o.Node, o.Scopes)
 	return nil
 }

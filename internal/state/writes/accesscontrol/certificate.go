@@ -97,7 +97,7 @@ func (o revokeCertificateOperation) ExecuteWrite(e *execution.Context) *apierror
 		return refusal
 	}
 	e.RecordRemoval(&pb.Removal{Matched: !e.Summary.Access.IsCertificateRevoked(serialNumber)})
-	e.RevokeCertificate(serialNumber)
+	e.Policy.RevokeCertificate(serialNumber)
 	return nil
 }
 

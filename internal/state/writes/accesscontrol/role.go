@@ -55,7 +55,7 @@ func (o addRoleOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
 	principal := getRolePrincipal(o.RoleRequest)
 	scopes, refusal := addScopes(e.Summary.Access.GetScopes(principal, role), o.RoleRequest)
 	if refusal == nil {
-		e.AddRole(principal, role, scopes...)
+		e.Policy.AddRole(principal, role, scopes...)
 		e.GetPersonWriter().RemoveDormantRole(o.Subject, o.Role, o.Scopes)
 	}
 	return refusal
@@ -87,11 +87,11 @@ func (o removeRoleOperation) ExecuteWrite(e *execution.Context) *apierror.Error 
 	if scopes := e.Summary.Access.GetScopes(principal, role); len(o.Scopes) > 0 {
 		if remaining := omitScopes(scopes, o.Scopes); len(remaining) > 0 {
 			e.RecordRemoval(&pb.Removal{Matched: len(remaining) < len(scopes) || wasDormant})
-			e.AddRole(principal, role, remaining...)
+			e.Policy.AddRole(principal, role, remaining...)
 			return nil
 		}
 	}
-	e.RecordRemoval(&pb.Removal{Matched: e.RemoveRole(principal, role) || wasDormant})
+	e.RecordRemoval(&pb.Removal{Matched: e.Policy.RemoveRole(principal, role) || wasDormant})
 	return nil
 }
 

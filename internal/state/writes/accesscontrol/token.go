@@ -38,7 +38,7 @@ func (o revokeTokenOperation) ExecuteWrite(e *execution.Context) *apierror.Error
 	isNew := !policy.Tokens.IsTokenRevoked(o.TokenId)
 	e.RecordRemoval(&pb.Removal{Matched: isNew})
 	if isNew {
-		e.RevokeToken(access.RevokedToken{ID: o.TokenId, Revoker: subject})
+		e.Policy.RevokeToken(access.RevokedToken{ID: o.TokenId, Revoker: subject})
 	}
 	return nil
 }

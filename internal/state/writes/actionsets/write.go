@@ -49,7 +49,7 @@ func storeActionSet(e *execution.Context, name string, next *wire.StoredActionSe
 	if e.HasRule(migration.RemovedActionsStayRemoved) {
 		next.AddedSequences = listAddedSequences(previous, next.Actions, e.NewGrantID().GetSequence())
 	}
-	e.PutActionSet(name, next)
+	e.ActionSets.PutActionSet(name, next)
 	e.Change = &pb.Change{
 		Kind: pb.Change_ACTION_SET_CHANGED, ActionSets: []string{name}, Actions: next.Actions, RemovedActions: removed, Cascades: true,
 	}

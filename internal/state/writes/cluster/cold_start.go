@@ -19,21 +19,21 @@ func ApplyColdStart(t *tables.Transaction, coldStart *wire.ColdStart) {
 		t.StartHistory()
 	}
 	if t.Summary.Membership.GetIndex() == 0 {
-		t.SetNodes(coldStart.GetNodes())
+		t.Cluster.SetNodes(coldStart.GetNodes())
 		for _, subject := range coldStart.GetAdmins() {
-			t.AddRole(access.Principal{Name: subject}, access.RoleAdmin)
+			t.Policy.AddRole(access.Principal{Name: subject}, access.RoleAdmin)
 		}
 	}
 	if t.HasRule(migration.DataLossAdoptsSyncedNodes) && coldStart.GetDataLoss() &&
 		model.Time(coldStart.GetNodesAsOfUnixNanos()) > t.Summary.Floor {
-		t.SetNodes(coldStart.GetNodes())
+		t.Cluster.SetNodes(coldStart.GetNodes())
 	}
 	if coldStart.GetDataLoss() && t.HasRule(migration.TrustRecordHasGenerations) {
 		startTrustEpoch(t, coldStart.GetTrustRecord())
 	}
-	t.SetMembers(coldStart.GetMembers())
+	t.Cluster.SetMembers(coldStart.GetMembers())
 	if coldStart.GetDataLoss() {
-		t.RecordDataLoss()
+		t.Cluster.RecordDataLoss()
 	}
 	if caller := coldStart.GetRecoveryCaller(); caller != nil {
 		StartQuarantine(t, caller)
@@ -47,23 +47,23 @@ func startTrustEpoch(t *tables.Transaction, known *pb.TrustRecord) {
 		known = t.Summary.Trust
 	}
 	for _, keyFingerprint := range trust.ListAuthorityKeys(known, pb.TrustRecord_Authority_RETIRED) {
-		t.RetireAuthority(keyFingerprint)
+		t.Policy.RetireAuthority(keyFingerprint)
 	}
 	next := trust.BeginGeneration(known)
 	trust.StartEpoch(next, t.Summary.Term)
-	t.PutTrustRecord(next)
+	t.Cluster.PutTrustRecord(next)
 }
 
 // StartQuarantine makes the certificate of caller the only credential, and an admin,
 // until AcceptGrants: any other may have lost its validity or its roles in the missing
 // history. It cancels the pending requests, each of which may have been granted and revoked there.
 func StartQuarantine(t *tables.Transaction, caller *wire.Caller) {
-	t.PutRecoveryCaller(caller)
+	t.Cluster.PutRecoveryCaller(caller)
 	e := execution.NewRecoveryContext(t, caller)
-	for _, id := range t.ListRequestIDs() {
+	for _, id := range t.Requests.ListRequestIDs() {
 		if q, exists := t.Requests.FindRequest(id); exists && q.State == pb.AccessRequest_PENDING {
 			elevation.CloseRequest(e, q, pb.AccessRequest_CANCELED, "the cluster recovered with data loss")
-			t.PutRequest(q)
+			t.Requests.PutRequest(q)
 		}
 	}
 }
@@ -89,8 +89,8 @@ func (op acceptGrantsOperation) ExecuteWrite(e *execution.Context) *apierror.Err
 				`it is false, so revoked grants could work again; run "grantd recover replay-audit", `+
 					`then "grantd recover accept-grants" of this release, or set the field and use a new operation_id`)
 		}
-		e.SuspendGrantsBefore(0)
-		e.EndQuarantine()
+		e.Cluster.SuspendGrantsBefore(0)
+		e.Cluster.EndQuarantine()
 		e.Change.Kind = pb.Change_GRANTS_ACCEPTED
 	}
 	return nil

@@ -141,10 +141,10 @@ func followsChange(operationID string, change *pb.TrustRecord_Revision) bool {
 
 // setNodes stores nodes, and the effect of the change on the server keys of the node called name.
 func setNodes(e *execution.Context, nodes []*pb.Node, name string, serverKeys *pb.ServerKeyChange) {
-	next := e.NewTrustRecord(nodes)
+	next := e.Cluster.NewTrustRecord(nodes)
 	trust.RetireServerKeys(next, serverKeys.GetRetirements())
 	trust.AddServerKey(next, name, serverKeys.GetAddedKey())
-	e.PutTrustRecord(next)
+	e.Cluster.PutTrustRecord(next)
 }
 
 func findFormat5Feature(request nodeRequest) string {

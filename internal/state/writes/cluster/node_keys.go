@@ -35,7 +35,7 @@ func (o reportNodeKeysOperation) ExecuteWrite(e *execution.Context) *apierror.Er
 			"is %d, but generation %d gave the name %q to another machine", o.ExpectedGeneration, admitted, o.Node)
 	}
 	if next := trust.BeginGeneration(record); trust.ApplyReport(next, o.ReportNodeKeysRequest) {
-		e.PutTrustRecord(next)
+		e.Cluster.PutTrustRecord(next)
 	}
 	return nil
 }

@@ -165,8 +165,8 @@ func (o createEntitlementOperation) ExecuteWrite(e *execution.Context) *apierror
 			"%s already has the limit of %d entitlements for an issuer", model.Quote(created.Creator), maxIssuerEntitlementCount)
 	}
 
-	e.PutEntitlement(created.Entitlement)
-	e.AddRoot(created.NewRoot())
+	e.Entitlements.PutEntitlement(created.Entitlement)
+	e.Grants.AddRoot(created.NewRoot())
 
 	e.Outcome.Result = &pb.WriteResult{Entitlement: created.Entitlement}
 	// No quota bounds an issuer's writes, so they must not fill the security window.
@@ -221,13 +221,13 @@ func (o revokeEntitlementOperation) ExecuteWrite(e *execution.Context) *apierror
 
 // RevokeEntitlement ends target, its grants and its pending requests, as the current write. The caller has authorized it.
 func RevokeEntitlement(e *execution.Context, target entity.Entitlement) {
-	e.DeleteEntitlement(target)
+	e.Entitlements.DeleteEntitlement(target)
 
 	longestTTL := target.MaxTtl.AsDuration()
 	if target.NarrowedRevision != 0 {
 		longestTTL = entity.MaxMaxTTL // An earlier revision may have had a higher max_ttl.
 	}
-	e.RevokeRoot(target.NewRoot(), longestTTL, e.NewRevocation())
+	e.Grants.RevokeRoot(target.NewRoot(), longestTTL, e.NewRevocation())
 	e.DescribeBundle(entity.NewEntitlementChange(pb.Change_ENTITLEMENT_REVOKED, target.Entitlement), target)
 }
 

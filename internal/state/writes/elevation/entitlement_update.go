@@ -61,7 +61,7 @@ func (o updateEntitlementOperation) ExecuteWrite(e *execution.Context) *apierror
 		return refusal
 	}
 	revokeRequests(e, ended)
-	e.PutDependencies(dependencies)
+	e.Grants.PutDependencies(dependencies)
 	updated.Creator, updated.Updater = previous.Creator, e.Caller.GetSubject()
 	updated.Revision = previous.Revision + 1
 	updated.NarrowedRevision = previous.NarrowedRevision
@@ -69,7 +69,7 @@ func (o updateEntitlementOperation) ExecuteWrite(e *execution.Context) *apierror
 	if isNarrowed(previous, updated) || e.HasRule(migration.LowerTimeoutNarrows) && lowersApprovalTimeout(previous, updated) {
 		kind, updated.NarrowedRevision = pb.Change_ENTITLEMENT_NARROWED, updated.Revision
 	}
-	e.PutEntitlement(updated.Entitlement)
+	e.Entitlements.PutEntitlement(updated.Entitlement)
 	e.GetPersonWriter().RecordAppointments(previous, updated)
 	e.Outcome.Result = &pb.WriteResult{Entitlement: updated.Entitlement}
 	e.DescribeBundle(entity.NewEntitlementChange(kind, updated.Entitlement), updated)

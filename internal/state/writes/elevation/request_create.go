@@ -150,8 +150,8 @@ func (o requestAccessOperation) ExecuteWrite(e *execution.Context) *apierror.Err
 		return refusal
 	}
 	e.GetPersonWriter().RecordTokenIDs(e.Caller)
-	e.PutRequestQuota(q.Requester, quota)
-	e.AddToListing(q, keyspace.NewListing(keyspace.ListingByRequester, q.Requester))
+	e.Requests.PutRequestQuota(q.Requester, quota)
+	e.Requests.AddToListing(q, keyspace.NewListing(keyspace.ListingByRequester, q.Requester))
 	enqueueNotification(e, q)
 	finishRequestWrite(e, q)
 	return nil

@@ -48,12 +48,12 @@ func extendGrants(e *execution.Context, q, extended entity.Request, expiresAt mo
 		g, _ := e.Grants.FindGrant(id)
 		g.RequestKey, g.BreakGlass = q.ID.AppendKey(nil), g.BreakGlass || q.BreakGlass
 		// A restore can have lowered the floor since the request.
-		e.RenewRecord(g, max(expiresAt, g.GetValidity().ExpiresAt))
+		e.Grants.RenewRecord(g, max(expiresAt, g.GetValidity().ExpiresAt))
 		grants = append(grants, g)
 	}
 	extended.State, extended.ExtensionRequestId = pb.AccessRequest_EXTENDED, q.RequestId
 	extended.Stored.IsRetainedWithGrant = e.HasRule(migration.ExtendedRequestsAreRetained)
-	e.PutRequest(extended)
+	e.Requests.PutRequest(extended)
 	requeueEarlierRequests(e, q, extended, keyspace.Bucket(grants[0].Bucket))
 	grants[0].FillChange(e.Change, pb.Change_GRANT_RENEWED)
 	return grants

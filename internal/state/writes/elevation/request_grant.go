@@ -39,7 +39,7 @@ func addPendingDependencies(e *execution.Context, q entity.Request) {
 	tables.SetEligibility(q, eligibility)
 	if e.CanAddDependencies(dependencies, eligibility.Path, maxReplaceableShardLength) {
 		e.AddDependencies(dependencies, q, eligibility.Path)
-		e.PutDependencies(dependencies)
+		e.Grants.PutDependencies(dependencies)
 	}
 }
 
@@ -71,7 +71,7 @@ func grantRequest(e *execution.Context, q entity.Request, source entity.Entitlem
 	}
 	if q.Stored.HasReplaceablePath {
 		e.AddDependencies(dependencies, q, eligibility.Path)
-		e.PutDependencies(dependencies)
+		e.Grants.PutDependencies(dependencies)
 	}
 	e.Outcome.Result = &pb.WriteResult{Grant: grants[0].ToProto(0)}
 }
@@ -95,7 +95,7 @@ func createGrants(e *execution.Context, q entity.Request, source entity.Entitlem
 			ParentKey: source.ID.AppendKey(nil), PathKeys: pathKeys, RequestKey: q.ID.AppendKey(nil), BreakGlass: q.BreakGlass,
 			Issuer: e.Caller.GetSubject(), Reason: q.Justification,
 		}}
-		e.AddRecord(created)
+		e.Grants.AddRecord(created)
 		grants = append(grants, created)
 	}
 	grants[0].FillChange(e.Change, pb.Change_GRANT_CREATED)
@@ -117,7 +117,7 @@ func findOrAddGroupRoot(e *execution.Context, group string) model.ID {
 	if id.IsZero() {
 		id = e.NewGrantID()
 		e.AdvancePosition()
-		e.AddGroupRoot(id, group)
+		e.Grants.AddGroupRoot(id, group)
 	}
 	return id
 }

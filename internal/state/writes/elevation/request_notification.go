@@ -16,7 +16,7 @@ import (
 
 func enqueueNotification(e *execution.Context, q entity.Request) {
 	if e.HasRule(migration.NotificationsAreQueued) && q.NeedsNotification() {
-		e.AddToListing(q, keyspace.UnnotifiedListing)
+		e.Requests.AddToListing(q, keyspace.UnnotifiedListing)
 	}
 }
 
@@ -46,8 +46,8 @@ func (o recordNotificationOperation) ExecuteWrite(e *execution.Context) *apierro
 	e.HasNoEffect = q.NotifiedAt != nil
 	if !e.HasNoEffect {
 		q.NotifiedAt = e.Summary.Floor.ToProto()
-		e.RemoveFromListing(q, keyspace.UnnotifiedListing)
-		e.PutRequest(q)
+		e.Requests.RemoveFromListing(q, keyspace.UnnotifiedListing)
+		e.Requests.PutRequest(q)
 		requeueExtendedRequest(e, q)
 	}
 	return nil
@@ -61,7 +61,7 @@ func requeueExtendedRequest(e *execution.Context, q entity.Request) {
 	}
 	if extended, exists := e.Requests.FindExtendedRequest(q); exists && extended.BreakGlass && extended.NotifiedAt == nil {
 		if latest, _ := e.Requests.FindActiveExtension(extended); latest.AccessRequest != nil {
-			e.RequeueNotification(extended, latest.GetBucket())
+			e.Requests.RequeueNotification(extended, latest.GetBucket())
 		}
 	}
 }
@@ -77,7 +77,7 @@ func requeueEarlierRequests(e *execution.Context, q, extended entity.Request, bu
 	var keys [][]byte
 	for _, key := range append(slices.Clip(extended.Stored.UnnotifiedRequestKeys), extended.ID.AppendKey(nil)) {
 		if earlier, exists := e.Requests.FindRequest(model.IDFromKey(key)); exists && earlier.BreakGlass && earlier.NotifiedAt == nil {
-			e.RequeueNotification(earlier, bucket)
+			e.Requests.RequeueNotification(earlier, bucket)
 			keys = append(keys, key)
 		}
 	}

@@ -29,9 +29,9 @@ func enqueueRequest(e *execution.Context, q entity.Request, source entity.Entitl
 		return apierror.NewForField(apierror.LimitExceeded, validation.EntitlementField,
 			"%s already has the limit of %d pending requests; cancel one", model.Quote(q.Requester), maxPendingRequestCount)
 	}
-	e.PutPendingRequests(q.Requester, append(pending, q))
+	e.Requests.PutPendingRequests(q.Requester, append(pending, q))
 	q.ApprovalDeadline = min(e.Summary.Floor.Add(source.ApprovalTimeout.AsDuration()), e.Requests.GetExtensionDeadline(q)).ToProto()
-	e.AddToListing(q, keyspace.PendingListing)
+	e.Requests.AddToListing(q, keyspace.PendingListing)
 	addPendingDependencies(e, q)
 	e.Change.Kind = pb.Change_REQUEST_CREATED
 	return nil
@@ -39,7 +39,7 @@ func enqueueRequest(e *execution.Context, q entity.Request, source entity.Entitl
 
 // finishRequestWrite stores q and makes it part of the write's result.
 func finishRequestWrite(e *execution.Context, q entity.Request) {
-	e.PutRequest(q)
+	e.Requests.PutRequest(q)
 	e.Outcome.Result = &pb.WriteResult{Grant: e.Outcome.Result.GetGrant(), Request: q.AccessRequest}
 }
 
@@ -50,7 +50,7 @@ func newReview(e *execution.Context, reason string) *pb.Review {
 // CloseRequest ends a pending request in memory and takes it off the approval queue.
 func CloseRequest(e *execution.Context, q entity.Request, state pb.AccessRequest_State, reason string) {
 	q.State, q.Closure = state, newReview(e, reason)
-	e.RemoveFromListing(q, keyspace.PendingListing)
+	e.Requests.RemoveFromListing(q, keyspace.PendingListing)
 }
 
 // reviewOperation is what approving, denying and canceling have in common.
@@ -135,7 +135,7 @@ func (o approveRequestOperation) ExecuteWrite(e *execution.Context) *apierror.Er
 	e.GetPersonWriter().RecordTokenIDs(e.Caller)
 	e.Change.Kind = pb.Change_REQUEST_APPROVED
 	if isLastApproval {
-		e.RemoveFromListing(q, keyspace.PendingListing)
+		e.Requests.RemoveFromListing(q, keyspace.PendingListing)
 		grantRequest(e, q, source)
 	}
 	finishRequestWrite(e, q)

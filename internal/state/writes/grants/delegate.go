@@ -82,7 +82,7 @@ func (o delegateOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
 	if refusal != nil {
 		return refusal
 	}
-	e.PutQuotas(quotas)
+	e.Quotas.PutQuotas(quotas)
 	storeGrant(e, created)
 	return nil
 }

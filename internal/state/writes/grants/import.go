@@ -59,7 +59,7 @@ func AdmitImport(e *execution.Context, request tables.ImportedRequest) *apierror
 	if id, isImported := e.FindImport(key); isImported {
 		return newAlreadyImported(request, id)
 	}
-	isBlocked := func(name string) bool { return !options.IncludeRevokedSubjects && e.IsImportBlocked(name) }
+	isBlocked := func(name string) bool { return !options.IncludeRevokedSubjects && e.Imports.IsImportBlocked(name) }
 	if isBlocked(grantee) {
 		return apierror.NewForField(apierror.SubjectRevoked, "subject",
 			"the grants of %s were revoked after an import began", entity.QuoteGrantee(grantee))
@@ -68,12 +68,12 @@ func AdmitImport(e *execution.Context, request tables.ImportedRequest) *apierror
 		return apierror.NewForField(apierror.SubjectRevoked, "subject",
 			"%s was removed from group %s after an import began", entity.QuoteGrantee(grantee), model.Quote(membership.GetGroup()))
 	}
-	if model.TimeFromProto(request.GetExpiresAt()) <= e.GetReclaimedImportHorizon() && !options.IncludeRevokedSubjects &&
+	if model.TimeFromProto(request.GetExpiresAt()) <= e.Imports.GetReclaimedImportHorizon() && !options.IncludeRevokedSubjects &&
 		e.HasRule(migration.LoweredFloorBlocksImports) {
 		return apierror.NewForField(apierror.SubjectRevoked, "subject",
 			"the time floor was lowered, so an earlier import of this grant for %s may have been revoked", entity.QuoteGrantee(grantee))
 	}
-	e.PutImport(key, e.NewGrantID(), max(model.TimeFromProto(options.LastExpiresAt), model.TimeFromProto(request.GetExpiresAt())))
+	e.Imports.PutImport(key, e.NewGrantID(), max(model.TimeFromProto(options.LastExpiresAt), model.TimeFromProto(request.GetExpiresAt())))
 	return nil
 }
 

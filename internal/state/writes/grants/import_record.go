@@ -67,15 +67,15 @@ func (o recordImportOperation) ExecuteWrite(e *execution.Context) *apierror.Erro
 	if refusal := e.Authorize(access.ImportRecords, access.Cluster); refusal != nil {
 		return refusal
 	}
-	e.RaiseImportHorizon(model.TimeFromProto(o.LastExpiresAt))
+	e.Imports.RaiseImportHorizon(model.TimeFromProto(o.LastExpiresAt))
 	if o.RemovedMember != nil {
-		e.BlockImports(GetMemberBlock(o.RemovedMember))
+		e.Imports.BlockImports(GetMemberBlock(o.RemovedMember))
 	}
 	if o.DeletedGroup != "" {
-		e.BlockImports(model.GetGroupKey(o.DeletedGroup))
+		e.Imports.BlockImports(model.GetGroupKey(o.DeletedGroup))
 	}
 	if o.RevokedSubject != "" {
-		e.BlockImports(o.RevokedSubject)
+		e.Imports.BlockImports(o.RevokedSubject)
 	}
 	if o.RevokedGrant != nil {
 		id, _ := model.ParseID(o.GrantId)
@@ -91,6 +91,6 @@ func (o recordImportOperation) ExecuteWrite(e *execution.Context) *apierror.Erro
 func recordRow(e *execution.Context, row tables.ImportedRequest, id model.ID) {
 	key, _ := tables.NewImportKey(row)
 	if _, isImported := e.FindImport(key); !isImported {
-		e.PutImport(key, id, model.TimeFromProto(row.GetExpiresAt()))
+		e.Imports.PutImport(key, id, model.TimeFromProto(row.GetExpiresAt()))
 	}
 }

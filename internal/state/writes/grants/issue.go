@@ -86,7 +86,7 @@ func newGrant(e *execution.Context, request grantRequest, parent model.ID, perio
 
 func storeGrant(e *execution.Context, created entity.Grant) {
 	created.FillChange(e.Change, pb.Change_GRANT_CREATED)
-	e.AddRecord(created)
+	e.Grants.AddRecord(created)
 }
 
 // checkGrantee refuses a subject that is suspended or spells a group, a group that does not exist, and a grantee with too many shapes.

@@ -59,10 +59,10 @@ func (o renewOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
 		if refusal != nil {
 			return refusal
 		}
-		e.PutQuotas(quotas)
+		e.Quotas.PutQuotas(quotas)
 	}
 	if !e.HasNoEffect {
-		e.RenewRecord(target, period.ExpiresAt)
+		e.Grants.RenewRecord(target, period.ExpiresAt)
 	}
 	if target.MemberOf != "" {
 		e.Change = target.ToMembershipChange(pb.Change_MEMBERSHIP_RENEWED)

@@ -56,7 +56,7 @@ func RevokeGrant(e *execution.Context, target entity.Grant) {
 	e.HasNoEffect = e.Grants.GetRevokedIndex(target.ID) != 0
 	if !e.HasNoEffect {
 		e.IsSecurityEvent = len(target.RequestKey) > 0
-		e.RevokeRecord(target, e.NewRevocation())
+		e.Grants.RevokeRecord(target, e.NewRevocation())
 		if len(target.RequestKey) > 0 {
 			revokeOtherParts(e, target)
 		}
@@ -70,7 +70,7 @@ func RevokeDependents(e *execution.Context, target tables.DependencyTarget) {
 		return
 	}
 	shards := tables.DependencyShards{}
-	for _, id := range e.RemoveDependencies(target) {
+	for _, id := range e.Grants.RemoveDependencies(target) {
 		dependent, isGrant := e.Grants.FindGrant(id)
 		if !isGrant {
 			if q, isPending := e.Requests.FindUndecidedRequest(id); isPending {
@@ -86,7 +86,7 @@ func RevokeDependents(e *execution.Context, target tables.DependencyTarget) {
 			e.RecordDerivedWrite(&pb.Write{Operation: &pb.Write_Revoke{Revoke: request}}, func() { RevokeGrant(e, dependent) })
 		}
 	}
-	e.PutDependencies(shards)
+	e.Grants.PutDependencies(shards)
 }
 
 // replacePath moves q to a remaining path that lasts until minExpiry, if it has a replaceable one.
@@ -99,7 +99,7 @@ func replacePath(e *execution.Context, shards tables.DependencyShards, q entity.
 		return false
 	}
 	tables.SetEligibility(q, present)
-	e.PutRequest(q)
+	e.Requests.PutRequest(q)
 	return true
 }
 
@@ -129,7 +129,7 @@ func (o revokeSubjectOperation) ExecuteWrite(e *execution.Context) *apierror.Err
 
 // RevokeSubject ends the grants and memberships of subject, as the current write. The caller has authorized it.
 func RevokeSubject(e *execution.Context, subject string) {
-	e.BlockImports(subject)
+	e.Imports.BlockImports(subject)
 	e.Change.Kind, e.Change.Cascades = pb.Change_SUBJECT_REVOKED, true
 	revocation := e.NewRevocation()
 	if e.HasRule(migration.RevocationsIdentifyWrite) {
@@ -138,7 +138,7 @@ func RevokeSubject(e *execution.Context, subject string) {
 	if e.HasRule(migration.RevocationsRecordClockOutage) {
 		revocation.LacksClock = e.ClockFailure != nil
 	}
-	e.RevokeGrantee(subject, e.NewGrantID(), revocation)
+	e.Grants.RevokeGrantee(subject, e.NewGrantID(), revocation)
 }
 
 func (o revokeOperation) DescribeRemoval(r *removals.Reporter, result *pb.WriteResult) *pb.Removal {
@@ -189,7 +189,7 @@ func revokeOtherParts(e *execution.Context, revoked entity.Grant) {
 	e.AdditionalParts = slices.DeleteFunc(q.ListParts(), func(part *pb.ResourceAccess) bool { return part.GrantId == revoked.ID.String() })
 	for _, id := range q.ListGrantIDs() {
 		if other, exists := e.Grants.FindGrant(id); exists && id != revoked.ID {
-			e.RevokeRecord(other, e.NewRevocation())
+			e.Grants.RevokeRecord(other, e.NewRevocation())
 		}
 	}
 }

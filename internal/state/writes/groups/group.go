@@ -58,12 +58,12 @@ func (o createGroupOperation) ExecuteWrite(e *execution.Context) *apierror.Error
 	} else if other.CreatedIndex != 0 {
 		return apierror.NewForField(apierror.FailedPrecondition, validation.GroupField, "group %s already exists", model.Quote(o.Group))
 	}
-	e.PutGroup(&pb.Group{
+	e.Groups.PutGroup(&pb.Group{
 		Name: o.Group, Description: o.Description, Admins: entity.CanonicalizePrincipals(o.Admins),
 		Creator: e.Caller.GetSubject(), CreatedIndex: e.Summary.Index,
 	})
 	if slices.Contains(o.Admins.GetSubjects(), e.Caller.GetSubject()) {
-		e.RecordCreatorAppointment(o.Group, e.IsAuthorized(access.AdministerAnyGroup, access.Cluster))
+		e.Groups.RecordCreatorAppointment(o.Group, e.IsAuthorized(access.AdministerAnyGroup, access.Cluster))
 	}
 	e.Change.Kind = pb.Change_GROUP_CREATED
 	return nil
@@ -98,9 +98,9 @@ func (o deleteGroupOperation) ExecuteWrite(e *execution.Context) *apierror.Error
 		return refusal
 	}
 	group.DeletedIndex = e.Summary.Index
-	e.PutGroup(group)
-	e.RevokeGrantee(model.GetGroupKey(o.Group), e.NewGrantID(), e.NewRevocation())
-	e.RevokeGroupRoot(o.Group, e.NewRevocation())
+	e.Groups.PutGroup(group)
+	e.Grants.RevokeGrantee(model.GetGroupKey(o.Group), e.NewGrantID(), e.NewRevocation())
+	e.Grants.RevokeGroupRoot(o.Group, e.NewRevocation())
 	grants.RevokeDependents(e, tables.DependencyTarget{Group: o.Group})
 	e.Change.Kind, e.Change.Cascades = pb.Change_GROUP_DELETED, true
 	return nil
@@ -161,10 +161,10 @@ func (o addGroupAdminOperation) ExecuteWrite(e *execution.Context) *apierror.Err
 	if refusal != nil {
 		return refusal
 	}
-	e.PutGroup(group)
-	e.RecordAdminsChange(o.Group, o.Subject)
+	e.Groups.PutGroup(group)
+	e.Directory.RecordAdminsChange(o.Group, o.Subject)
 	if o.Subject == group.Creator {
-		e.RecordCreatorAppointment(o.Group, true)
+		e.Groups.RecordCreatorAppointment(o.Group, true)
 	}
 	return nil
 }
@@ -188,7 +188,7 @@ func (o removeGroupAdminOperation) ExecuteWrite(e *execution.Context) *apierror.
 		return nil
 	}
 	*names = slices.Delete(*names, position, position+1)
-	e.PutGroup(group)
+	e.Groups.PutGroup(group)
 	e.RecordRemoval(
 		removals.DescribeMatch(&pb.Removal{}, "%s no longer administers group %q; the members that it added remain", administrator, o.Group),
 	)

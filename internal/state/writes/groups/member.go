@@ -63,7 +63,7 @@ func (o addMemberOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
 	if refusal := grants.AdmitImport(e, grants.ImportedMembership(o)); refusal != nil {
 		return refusal
 	}
-	e.PutQuotas(quotas)
+	e.Quotas.PutQuotas(quotas)
 	AddMembership(e, created)
 	return nil
 }
@@ -87,7 +87,7 @@ func AddMembership(e *execution.Context, created entity.Grant) {
 	if e.HasRule(migration.VoidApprovalsStayVoid) && created.GetValidity().NotBefore < e.Summary.Floor {
 		created.CreatedUnixNanos = int64(e.Summary.Floor)
 	}
-	e.AddRecord(created)
+	e.Grants.AddRecord(created)
 	e.Change = created.ToMembershipChange(pb.Change_MEMBER_ADDED)
 	e.Outcome.Result = &pb.WriteResult{Membership: created.ToMembership(0)}
 }
@@ -137,11 +137,11 @@ func (o removeMemberOperation) ExecuteWrite(e *execution.Context) *apierror.Erro
 	slices.SortFunc(ids, model.ID.Compare)
 	for _, id := range ids {
 		if membership, exists := e.Grants.FindMembership(id); exists {
-			e.RevokeRecord(membership, e.NewRevocation())
+			e.Grants.RevokeRecord(membership, e.NewRevocation())
 		}
 	}
-	wasAssigned := e.RemoveAssignment(o.Subject, o.Group)
-	e.RecordMemberRemoval(o)
+	wasAssigned := e.Directory.RemoveAssignment(o.Subject, o.Group)
+	e.Directory.RecordMemberRemoval(o)
 	e.HasNoEffect = len(ids) == 0 && !wasAssigned
 	if len(ids) > 0 {
 		e.Change.Kind = pb.Change_MEMBER_REMOVED
@@ -151,7 +151,7 @@ func (o removeMemberOperation) ExecuteWrite(e *execution.Context) *apierror.Erro
 	}
 	// A caller without a role must not be able to store blocks for any number of names.
 	if len(ids) > 0 || e.IsAuthorized(access.ExceedQuota, access.Cluster) {
-		e.BlockImports(grants.GetMemberBlock(o))
+		e.Imports.BlockImports(grants.GetMemberBlock(o))
 	}
 	if e.HasRule(migration.DeletedGroupReportsNoRemoval) && e.Groups.GetGroup(o.Group).DeletedIndex != 0 {
 		e.RecordRemoval(&pb.Removal{}) // The deletion has ended the access.

@@ -132,7 +132,7 @@ func updateLatestActivations(e *execution.Context, users []*pb.DirectoryEntry, u
 		history := e.GetEntryHistory(user)
 		if latest := getLatestActivation(history); latest != nil {
 			updateActivation(latest)
-			e.PutEntryHistory(user, history)
+			e.Directory.PutEntryHistory(user, history)
 		}
 	}
 }
@@ -153,7 +153,7 @@ func cancelReinstatements(e *execution.Context, person *pb.Person) {
 			for _, activation := range history.UnconfirmedActivations {
 				activation.IsReinstated = false
 			}
-			e.PutEntryHistory(user, history)
+			e.Directory.PutEntryHistory(user, history)
 		}
 	}
 }

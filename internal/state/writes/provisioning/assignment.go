@@ -51,10 +51,10 @@ func addAssignment(e *execution.Context, user *pb.DirectoryEntry, addition *pb.A
 		assignments.Groups = append(assignments.Groups, addition.Group)
 		assignments.Provisioner = e.Caller.GetSubject()
 		if !isActive {
-			e.CountInactiveAssignments(assignments, len(assignments.Groups))
+			e.Directory.CountInactiveAssignments(assignments, len(assignments.Groups))
 		}
-		e.PutAssignments(user.EntryId, assignments)
-		e.IndexAssignment(addition.Group, user.EntryId)
+		e.Directory.PutAssignments(user.EntryId, assignments)
+		e.Directory.IndexAssignment(addition.Group, user.EntryId)
 	}
 	e.HasNoEffect = isAssigned && !needsMembership
 	return nil
@@ -73,8 +73,8 @@ func checkAssignmentQuota(e *execution.Context) *apierror.Error {
 // deactivateAssignments accompanies a suspension of subject.
 func deactivateAssignments(e *execution.Context, subject string) {
 	user := e.GetUserTable().GetEntry(pb.DirectoryEntry_TARGET, subject)
-	if assignments := e.GetAssignments(user.EntryId); e.CountInactiveAssignments(assignments, len(assignments.Groups)) {
-		e.PutAssignments(user.EntryId, assignments)
+	if assignments := e.GetAssignments(user.EntryId); e.Directory.CountInactiveAssignments(assignments, len(assignments.Groups)) {
+		e.Directory.PutAssignments(user.EntryId, assignments)
 	}
 }
 
@@ -93,16 +93,16 @@ func migrateAssignments(e *execution.Context, subject string) {
 		return
 	}
 	horizon := e.Summary.GetHorizon()
-	groups := e.ListPermanentGroups(subject)
+	groups := e.Directory.ListPermanentGroups(subject)
 	for _, group := range groups {
-		e.IndexAssignment(group, user.EntryId)
+		e.Directory.IndexAssignment(group, user.EntryId)
 		if assignments.Provisioner == "" {
 			assignments.Provisioner = findProvisioner(e, e.Graph.ListMemberships(subject, group, horizon))
 		}
 	}
 	assignments.Groups = entity.SortDistinct(append(assignments.Groups, groups...))
 	assignments.Migrated = true
-	e.PutAssignments(user.EntryId, assignments)
+	e.Directory.PutAssignments(user.EntryId, assignments)
 }
 
 // findProvisioner returns the issuer of the first of the memberships that SCIM added, or "".
@@ -121,7 +121,7 @@ func restoreAfterReinstatement(e *execution.Context, subject string) {
 	user := e.GetUserTable().GetEntry(pb.DirectoryEntry_TARGET, subject)
 	if user.Active {
 		// The user may have been offboarded under another spelling, which its activation could not admit during this suspension.
-		e.AdmitCaseVariants(subject)
+		e.Spellings.AdmitCaseVariants(subject)
 	}
 	provisioner := &wire.Caller{Subject: e.GetAssignments(user.EntryId).Provisioner}
 	if policy := e.Summary.Access; user.Active && policy.IsAuthorized(provisioner, access.ChangeDirectory, access.Cluster) &&
@@ -133,8 +133,8 @@ func restoreAfterReinstatement(e *execution.Context, subject string) {
 // restoreMemberships adds user to each assigned group that provisioner still administers. It charges the quota, and is never refused by it.
 func restoreMemberships(e *execution.Context, user *pb.DirectoryEntry, provisioner *wire.Caller) {
 	assignments := e.GetAssignments(user.EntryId)
-	if !e.Summary.Access.IsSuspended(user.Target) && e.CountInactiveAssignments(assignments, 0) {
-		e.PutAssignments(user.EntryId, assignments)
+	if !e.Summary.Access.IsSuspended(user.Target) && e.Directory.CountInactiveAssignments(assignments, 0) {
+		e.Directory.PutAssignments(user.EntryId, assignments)
 	}
 	e.CountExpansionSteps(len(assignments.Groups))
 	for _, group := range assignments.Groups {

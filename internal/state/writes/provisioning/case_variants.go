@@ -34,7 +34,7 @@ func findCaseVariants(e *execution.Context, user *pb.DirectoryEntry) caseVariant
 		return caseVariants{}
 	}
 	variants := caseVariants{target: user.Target}
-	for _, subject := range e.ListCaseVariants(user.Target) {
+	for _, subject := range e.Spellings.ListCaseVariants(user.Target) {
 		if owner := e.GetUserTable().GetEntry(pb.DirectoryEntry_TARGET, subject); owner.Revision != 0 && owner.EntryId != user.EntryId {
 			return caseVariants{}
 		}
@@ -65,13 +65,13 @@ func (v caseVariants) endAccessWithReason(e *execution.Context, reason string) {
 		recordRevocation(e, subject, reason)
 	}
 	// This ends the requests from before Format4 without a closure, so it must follow the loop.
-	e.RefuseCaseVariants(v.target)
+	e.Spellings.RefuseCaseVariants(v.target)
 }
 
 // releaseName records user as the former one of the lowercase subject, which stands for all spellings.
 func (v caseVariants) releaseName(e *execution.Context, user *pb.DirectoryEntry) {
 	if v.target != "" {
-		e.ReleaseSubject(&pb.DirectoryEntry{
+		e.Directory.ReleaseSubject(&pb.DirectoryEntry{
 			Kind: user.Kind, EntryId: user.EntryId, Revision: user.Revision, Target: model.LowercaseASCII(v.target),
 		})
 	}
@@ -91,7 +91,7 @@ func findFormerUserInAnyCase(e *execution.Context, user *pb.DirectoryEntry) *wir
 		return e.GetSubjectHistory(user.Target)
 	}
 	// Before format 4, only the exact subject got a history.
-	for _, subject := range append([]string{model.LowercaseASCII(user.Target), user.Target}, e.ListCaseVariants(user.Target)...) {
+	for _, subject := range append([]string{model.LowercaseASCII(user.Target), user.Target}, e.Spellings.ListCaseVariants(user.Target)...) {
 		if history := e.GetSubjectHistory(subject); history.FormerEntryId != "" {
 			return history
 		}
@@ -111,7 +111,7 @@ func reinstateOwnSpellings(e *execution.Context, user *pb.DirectoryEntry, userGe
 // recordSuspensions lets an admin's suspension of a variant follow user to a later entry.
 func (v caseVariants) recordSuspensions(e *execution.Context, user *pb.DirectoryEntry) {
 	for _, subject := range v.subjects {
-		e.RecordSuspendedUser(user.ExternalId, subject)
+		e.Directory.RecordSuspendedUser(user.ExternalId, subject)
 	}
 }
 
@@ -145,7 +145,7 @@ func (v caseVariants) listReusedSubjects(e *execution.Context) []string {
 // completeReuse refuses the earlier credentials of every spelling, and then admits the new user's.
 func (v caseVariants) completeReuse(e *execution.Context, userIDDigest []byte) {
 	if v.target != "" {
-		e.PutReuse(access.GetAnyCaseKey(v.target), newReuse(e, userIDDigest))
+		e.Directory.PutReuse(access.GetAnyCaseKey(v.target), newReuse(e, userIDDigest))
 	}
 	for _, subject := range v.subjects {
 		reinstateAsProvisioner(e, subject)

@@ -82,7 +82,7 @@ func confirmReturn(e *execution.Context, user *pb.DirectoryEntry) {
 	if earlier := getLatestActivation(history); earlier != nil {
 		earlier.HasEnded = true
 	}
-	e.PutEntryHistory(user, history)
+	e.Directory.PutEntryHistory(user, history)
 	recordLaterSubjects(e, []*pb.DirectoryEntry{user}, confirmed.LaterSubjects)
 	people.IndexUnconfirmedPerson(people.FindPerson(user.Target))
 	people.DeleteDormancies(dormancies)
@@ -135,7 +135,7 @@ func restoreRole(e *execution.Context, binding *pb.RoleBinding) {
 			}
 		}
 	}
-	e.RecordDerivedWrite(&pb.Write{Operation: &pb.Write_AddRole{AddRole: request}}, func() { e.AddRole(principal, role, scopes...) })
+	e.RecordDerivedWrite(&pb.Write{Operation: &pb.Write_AddRole{AddRole: request}}, func() { e.Policy.AddRole(principal, role, scopes...) })
 }
 
 // restoreAssignments skips the groups from which the provider has since removed user, or whose members it has replaced.
@@ -149,11 +149,11 @@ func restoreAssignments(e *execution.Context, user *pb.DirectoryEntry, dormancy 
 			e.CheckNoLaterReplacement(&pb.DirectoryMemberRequest{GroupId: entry.EntryId, ReadIndex: readIndex}) != nil
 		if !isOutdated && !entity.ContainsSorted(assignedGroups, group) && len(assignments.Groups) < model.MaxDirectGroups {
 			assignments.Groups = append(assignments.Groups, group)
-			e.IndexAssignment(group, user.EntryId)
+			e.Directory.IndexAssignment(group, user.EntryId)
 		}
 	}
 	assignments.Provisioner = cmp.Or(assignments.Provisioner, dormancy.Provisioner)
-	e.PutAssignments(user.EntryId, assignments)
+	e.Directory.PutAssignments(user.EntryId, assignments)
 }
 
 // confirmLostNewHire takes an inactive user whose activation a data loss has removed. The reuse of its subject counts from now.
@@ -217,7 +217,7 @@ func separateNewHire(e *execution.Context, user *pb.DirectoryEntry) {
 	present, earlier := splitAtActivation(e, people.FindPerson(user.Target), user, getLatestActivation(history))
 	history.UserGeneration++
 	history.UnconfirmedActivations, history.OffboardedSubject = nil, ""
-	e.PutEntryHistory(user, history)
+	e.Directory.PutEntryHistory(user, history)
 	separatePeople(e, present, earlier, user.Target)
 	if len(activations) > 1 {
 		people.MarkUndecided(earlier)

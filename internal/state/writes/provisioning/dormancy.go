@@ -66,5 +66,5 @@ func putReuse(e *execution.Context, nameKey string, reuse *wire.StoredSubjectHis
 	released := e.GetSubjectHistory(nameKey)
 	reuse.FormerEntryId, reuse.FormerUserGeneration = released.FormerEntryId, released.FormerUserGeneration
 	reuse.FormerExternalId, reuse.ReleasedIndex = released.FormerExternalId, released.ReleasedIndex
-	e.PutReuse(nameKey, reuse)
+	e.Directory.PutReuse(nameKey, reuse)
 }

@@ -113,9 +113,9 @@ func (o putEntryOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
 		reinstateSubject(e, entry.Target)
 	}
 	if refusal == nil {
-		e.PutProvisionedEntry(previous, entry)
+		e.Directory.PutProvisionedEntry(previous, entry)
 		if o.ReplacesMembers {
-			e.RecordReplacement(entry)
+			e.Directory.RecordReplacement(entry)
 		}
 	}
 	return refusal
@@ -159,7 +159,7 @@ func (o deleteEntryOperation) ExecuteWrite(e *execution.Context) *apierror.Error
 		return nil
 	}
 	describeEntry(e.Change, entry)
-	e.DeleteProvisionedEntry(entry)
+	e.Directory.DeleteProvisionedEntry(entry)
 	return nil
 }
 
@@ -205,7 +205,7 @@ func deprovisionGroup(e *execution.Context, entry *pb.DirectoryEntry) *apierror.
 			return refusal
 		}
 	}
-	e.DeleteProvisionedEntry(entry)
+	e.Directory.DeleteProvisionedEntry(entry)
 	return nil
 }
 

@@ -38,7 +38,7 @@ func checkReuse(e *execution.Context, subject string) *apierror.Error {
 // resetSubject takes from a suspended subject what its former user left. The groups that it
 // administers are too many to search, so GroupTable compares them with the index of the reuse.
 func resetSubject(e *execution.Context, subject string, userIDDigest []byte) {
-	e.PutReuse(subject, newReuse(e, userIDDigest))
+	e.Directory.PutReuse(subject, newReuse(e, userIDDigest))
 	people := e.GetPersonWriter()
 	people.DeleteDormancies(people.ListSubjectDormancies(subject))
 	people.DeleteTokenIDs(subject)
@@ -54,7 +54,7 @@ func clearQuotaLimit(e *execution.Context, subject string) {
 		request := &pb.SetQuotaRequest{Subject: subject, ClearLimit: true, Reason: reuseReason}
 		e.RecordDerivedWrite(&pb.Write{Operation: &pb.Write_SetQuota{SetQuota: request}}, func() {
 			quota.Limit = nil
-			e.PutQuotas([]tables.Quota{quota})
+			e.Quotas.PutQuotas([]tables.Quota{quota})
 		})
 	}
 }
@@ -127,7 +127,7 @@ func removeRoles(e *execution.Context, subject string) {
 		request := &pb.RoleRequest{Subject: subject, Role: binding.Role}
 		e.RecordDerivedWrite(&pb.Write{Operation: &pb.Write_RemoveRole{RemoveRole: request}}, func() {
 			role, _ := access.ParseRole(binding.Role)
-			e.RemoveRole(access.Principal{Name: subject}, role)
+			e.Policy.RemoveRole(access.Principal{Name: subject}, role)
 		})
 	}
 }
@@ -181,7 +181,7 @@ func removeFromEntitlement(e *execution.Context, removed appointment, source ent
 	narrowed.NarrowedRevision = narrowed.Revision
 	request := &pb.UpdateEntitlementRequest{Entitlement: narrowed, Reason: reuseReason}
 	e.RecordDerivedWrite(&pb.Write{Operation: &pb.Write_UpdateEntitlement{UpdateEntitlement: request}}, func() {
-		e.PutEntitlement(narrowed)
+		e.Entitlements.PutEntitlement(narrowed)
 		e.DescribeBundle(entity.NewEntitlementChange(pb.Change_ENTITLEMENT_NARROWED, narrowed), source)
 	})
 }

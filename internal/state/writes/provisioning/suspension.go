@@ -113,7 +113,7 @@ func suspendSubject(e *execution.Context, request *pb.SuspensionRequest, isByPro
 	migrateAssignments(e, request.Subject)
 	deactivateAssignments(e, request.Subject)
 	endGrantsAndRequests(e, request.Subject, request.Reason)
-	e.PutSuspension(request.Subject, isByProvisioner, provisioner)
+	e.Policy.PutSuspension(request.Subject, isByProvisioner, provisioner)
 	e.Change.Kind = pb.Change_SUBJECT_SUSPENDED
 }
 
@@ -123,7 +123,7 @@ func endGrantsAndRequests(e *execution.Context, subject, reason string) {
 	e.RecordRemoval(&pb.Removal{Matched: len(pending) > 0, RequestCount: uint32(len(pending))})
 	for _, q := range pending {
 		elevation.CloseRequest(e, q, pb.AccessRequest_REVOKED, reason)
-		e.PutRequest(q)
+		e.Requests.PutRequest(q)
 	}
 }
 
@@ -186,7 +186,7 @@ func reinstateName(e *execution.Context, holder *pb.Person, name personName, rea
 }
 
 func reinstateSubject(e *execution.Context, subject string) {
-	e.DeleteSuspension(subject)
+	e.Policy.DeleteSuspension(subject)
 	e.Change.Kind, e.IsSecurityEvent = pb.Change_SUBJECT_REINSTATED, true
 }
 

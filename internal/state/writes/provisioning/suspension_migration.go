@@ -56,7 +56,7 @@ func extendSuspension(e *execution.Context, subject string, usesUserNames bool, 
 			recordRevocation(e, variant, otherSpellingReason)
 		}
 	}
-	e.RefuseCaseVariants(subject)
+	e.Spellings.RefuseCaseVariants(subject)
 }
 
 // hasLiveRecord reports whether subject has a grant or a membership in buckets that has not ended.

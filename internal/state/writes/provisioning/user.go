@@ -31,7 +31,7 @@ func hasUnattributedSuspension(e *execution.Context, user *pb.DirectoryEntry) bo
 // keepUnattributedSuspension makes such a suspension an admin's. It must precede a change of user.
 func keepUnattributedSuspension(e *execution.Context, user *pb.DirectoryEntry) {
 	if hasUnattributedSuspension(e, user) {
-		e.PutSuspension(user.Target, false, "")
+		e.Policy.PutSuspension(user.Target, false, "")
 	}
 }
 
@@ -57,8 +57,8 @@ func deprovisionUser(e *execution.Context, user *pb.DirectoryEntry, keepsEntry b
 	}
 	inactive := proto.CloneOf(user)
 	inactive.Active = false
-	e.PutProvisionedEntry(user, inactive)
-	e.RecordEntryRemoval(user, "")
+	e.Directory.PutProvisionedEntry(user, inactive)
+	e.Directory.RecordEntryRemoval(user, "")
 	if user.Active {
 		updateLatestActivations(e, []*pb.DirectoryEntry{user}, func(activation *wire.StoredActivation) { activation.HasEnded = true })
 	}
@@ -69,7 +69,7 @@ func deleteUser(e *execution.Context, user *pb.DirectoryEntry) {
 	people := e.GetPersonWriter()
 	wasUnconfirmed := people.IsUnconfirmed(user)
 	people.DeleteDormancies(people.ListUserDormancies(user))
-	e.DeleteProvisionedEntry(user)
+	e.Directory.DeleteProvisionedEntry(user)
 	if wasUnconfirmed {
 		person := people.FindPerson(user.Target)
 		people.MarkUndecided(person)

@@ -50,7 +50,7 @@ func (p *userPlan) endFormerAccess(e *execution.Context) {
 	if e.HasRule(migration.SuspensionsFollowPerson) && user.ExternalId != previous.ExternalId {
 		// A suspension from before format 4 is tied to its person only by this entry.
 		findCaseVariants(e, previous).recordSuspensions(e, previous)
-		e.RecordSuspendedUser(previous.ExternalId, previous.Target)
+		e.Directory.RecordSuspendedUser(previous.ExternalId, previous.Target)
 	}
 	if p.changesPerson && previous.Active && e.Summary.Access.IsSuspended(user.Target) {
 		// Without a new suspension, only this event shows replay-audit that the entry has passed to another person.
@@ -62,7 +62,7 @@ func (p *userPlan) endFormerAccess(e *execution.Context) {
 	p.formerVariants.endAccess(e)
 	p.offboardedNames.suspendAsProvisioner(e)
 	if p.changesSubject {
-		e.ReleaseSubject(previous)
+		e.Directory.ReleaseSubject(previous)
 		p.formerVariants.releaseName(e, previous)
 	}
 }
@@ -86,17 +86,17 @@ func (p *userPlan) transferSubject(e *execution.Context) {
 func (p *userPlan) storeEntry(e *execution.Context, clearsAssignments bool) {
 	previous, user := p.previous, p.user
 	if clearsAssignments {
-		e.DeleteAssignments(user.EntryId)
+		e.Directory.DeleteAssignments(user.EntryId)
 	}
 	if previous.Revision != 0 || p.history.NeverActive || p.uncertainty != noUncertainty {
-		e.PutEntryHistory(user, p.history)
+		e.Directory.PutEntryHistory(user, p.history)
 	}
 	if previous.Revision == 0 || clearsAssignments {
-		e.PutAssignments(user.EntryId, &wire.StoredAssignments{Migrated: true})
+		e.Directory.PutAssignments(user.EntryId, &wire.StoredAssignments{Migrated: true})
 	}
-	e.PutProvisionedEntry(previous, user)
+	e.Directory.PutProvisionedEntry(previous, user)
 	if previous.Active && !user.Active {
-		e.RecordEntryRemoval(user, "")
+		e.Directory.RecordEntryRemoval(user, "")
 	}
 }
 
@@ -151,7 +151,7 @@ func (p *userPlan) admitUser(e *execution.Context) {
 		}
 	}
 	if !e.Summary.Access.IsSuspended(p.user.Target) {
-		e.AdmitCaseVariants(p.user.Target)
+		e.Spellings.AdmitCaseVariants(p.user.Target)
 	}
 	if p.restoresMemberships {
 		restoreMemberships(e, p.user, e.Caller)

@@ -47,7 +47,7 @@ func ChargeWithoutLimit(t *tables.Transaction, created entity.Grant) {
 	created.QuotaBytes = int64(created.SizeVT())
 	q := t.Quotas.GetQuota(created.Issuer)
 	q.AddUsage(keyspace.ChooseBucket(t.Summary.Floor, created.GetValidity().ExpiresAt), false, 1, created.QuotaBytes)
-	t.PutQuotas([]tables.Quota{q})
+	t.Quotas.PutQuotas([]tables.Quota{q})
 }
 
 // ChargeRenewal moves the charge of g to the bucket of ExpiresAt. A renewal's outcome holds a copy
@@ -78,7 +78,7 @@ func changeUsages(e *execution.Context, g entity.Grant, change func(q tables.Quo
 	for _, q := range quotas {
 		change(q, q.Subject != g.Issuer)
 		quota := q.ToProto(e.Summary)
-		e.RecordQuotaUtilization(quota)
+		e.Quotas.RecordQuotaUtilization(quota)
 		if refusal := tables.CheckQuota(quota, q.Subject != g.Issuer); refusal != nil && g.Issuer == e.Caller.GetSubject() {
 			return nil, refusal
 		}

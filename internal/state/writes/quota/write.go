@@ -40,7 +40,7 @@ func (o setQuotaOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
 	if refusal := e.Authorize(access.SetQuota, access.Cluster); refusal != nil {
 		return refusal
 	}
-	e.UpdateQuotaLimit(o.Subject, o.getNewLimit)
+	e.Quotas.UpdateQuotaLimit(o.Subject, o.getNewLimit)
 	return nil
 }
 
