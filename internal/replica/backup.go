@@ -16,7 +16,12 @@ import (
 // ReadAsAdmin returns once caller is known to be an admin, the replica has applied
 // every write that was acknowledged before the call, and all that it had applied is released.
 func (r *Replica) ReadAsAdmin(ctx context.Context, caller *wire.Caller) error {
-	return r.Read(ctx, caller, func(reader *queries.Reader, _ model.Interval) error {
+	return r.Read(ctx, caller, func(reader *queries.Reader, interval model.Interval) error {
+		if interval.Latest == model.MaxTime {
+			if failure := access.CheckValidityWithoutClock(caller, r.GetTimeBounds()); failure != nil {
+				return failure
+			}
+		}
 		if !reader.GetSummary().Access.IsAuthorized(caller, access.CreateBackup, access.Cluster) {
 			return apierror.New(apierror.PermissionDenied, "a backup requires the admin role")
 		}

@@ -25,3 +25,7 @@ Nothing is saved or copied, so the rules about steps, two message fields and the
 **Costs.** After three reboots within a clock outage, nobody can read until three witnesses return. An expired credential can revoke while its expiry is undecided. A fast voter makes short-lived tokens undecided early.
 
 **Tests.** `internal/dev/sim/time_bounds_test.go` replaces the tests of the lower bound's accuracy. It requires true bounds in their scenarios, and confirmed bounds with up to two faulty voters.
+
+**Wrong at first.** The first version refused the metrics of every replica that was not ready, which CI found. An independent model tester found that one fast voter made ready replicas refuse the status to valid tokens.
+
+**Remains.** The feed of an agent that answers locally ends only when its certificate is known to have expired. That agent answers no check without a clock.

@@ -43,8 +43,9 @@ var consensusMutants = []mutant{
 	{
 		name:            "cold start counts no holders of a version",
 		edits:           []edit{omitHolderCount},
-		scenario:        "TestRestartedHoldersOfTwoVersionsNeedNoOperator",
-		expectedFailure: `contradict each other`,
+		testPackage:     "protocol/recovery",
+		scenario:        "TestVersionThatNoQuorumCanHaveHeldYieldsInAColdStart",
+		expectedFailure: `each version has one holder: founders = ""`,
 	},
 	{
 		name:            "an unproved disk counts as a holder of a version",

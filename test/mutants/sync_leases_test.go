@@ -105,7 +105,7 @@ var syncLeaseMutants = []mutant{
 	},
 	{
 		name:            "every tail counts as cleared",
-		edits:           []edit{{"protocol/log_summary.go", "d.inheritedIndex <= d.node.summary.Index", "false"}, omitHolderCount},
+		edits:           []edit{{"protocol/log_summary.go", "d.inheritedIndex <= d.node.summary.Index", "false"}},
 		scenario:        "TestUnclearedEntriesOfAnImageYieldInAColdStart",
 		expectedFailure: `contradict each other`,
 	},

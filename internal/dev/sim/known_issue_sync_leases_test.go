@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"polaris.example/grantd/internal/base/testutil"
+	"polaris.example/grantd/internal/wire"
 )
 
 // Site a cannot rule out that c1 is an image from before the writes of site b.
@@ -48,6 +49,35 @@ func TestKnownIssueStartOfSyncLeasesStopsThreeVoters(t *testing.T) {
 	testutil.ExpectFailure(t, "a fourth voter", func() error {
 		if b1 := s.getMachine("b1"); !s.runUntil(recoveryTimeout, b1.isReady) {
 			return errors.New(b1.getStatus().WaitingFor)
+		}
+		return nil
+	})
+}
+
+// Neither version was committed, but after a reboot no holder knows that it has not cleared its own.
+func TestKnownIssueRebootedHoldersOfTwoVersionsNeedAnOperator(t *testing.T) {
+	s, resume := takeExactImage(t, Options{Seed: 1, MayFreeze: true, RetainLog: true}, scenario.getLeader)
+	leaderName := s.getLeader().name
+	appendOnlyAt := func(holderName string) {
+		s.network.intercept = func(path link, envelope *wire.Envelope) bool {
+			return envelope.GetLinkHeartbeat() != nil || isAppend(envelope) && path.to != holderName
+		}
+		s.sendRevocations(leaderName)
+	}
+	appendOnlyAt("c1")
+	s.killReplicas(leaderName)
+	s.runFor(50 * time.Millisecond)
+	resume(true)
+	appendOnlyAt("a1")
+	s.network.intercept = nil
+	for _, m := range s.machines {
+		m.bootMachine()
+	}
+	s.runOperator()
+	s.runFor(recoveryTimeout)
+	testutil.ExpectFailure(t, "contradict each other", func() error {
+		if status := s.getMachine("a1").getStatus(); !status.Ready {
+			return errors.New(status.WaitingFor)
 		}
 		return nil
 	})

@@ -83,7 +83,10 @@ type Backend struct {
 // NewBackend returns the backend of options.Replica, and adds its metrics.
 func NewBackend(options Options) *Backend {
 	s := &service{Options: options}
-	hub := &watch.Hub{Read: s.Replica.Read, ReadForCaller: s.readState, GetShutdownError: s.GetShutdownError, Logger: s.Logger}
+	hub := &watch.Hub{
+		Read: s.Replica.Read, ReadForCaller: s.readState, CheckValidityWithoutClock: s.checkValidityWithoutClock,
+		GetShutdownError: s.GetShutdownError, Logger: s.Logger,
+	}
 	s.Metrics.AddStatus(s.getMetricsStatus)
 	s.Replica.ServeStatus(s.getMetricsStatus)
 	s.Metrics.AddGauge("grantd_watchers", "Open watches.", func() float64 { return float64(hub.GetWatcherCount()) })
@@ -120,9 +123,10 @@ func (b *Backend) ServeSessions(ctx context.Context, credentials session.Credent
 	return b.sessions.ServeSessions(ctx, credentials, transport)
 }
 
-// AuthenticateCaller implements authn.Validator.
+// AuthenticateCaller implements authn.Validator. It suffices for the metrics, which must outlast an outage.
+// A call that reads the state must also pass checkValidityWithoutClock.
 func (s *service) AuthenticateCaller(ctx context.Context, caller *wire.Caller) *apierror.Error {
-	return cmp.Or(s.authenticateForRevocation(ctx, caller), s.checkValidityUnlessReady(caller))
+	return cmp.Or(s.authenticateForRevocation(ctx, caller), s.checkLocalValidity(caller))
 }
 
 // authenticateForRevocation admits a credential whose validity is undecided. The applied state can be ahead of the released

@@ -12,20 +12,6 @@ import (
 // During a clock outage the time floor stops, so a credential is judged by the replica's time bounds. It is valid, expired
 // or undecided. An undecided credential can make only writes that add no access, and gets a clock error for other calls.
 
-// checkValidity returns nil only if caller's credential is valid throughout bounds.
-func checkValidity(caller *wire.Caller, bounds model.Interval) *apierror.Error {
-	switch notAfter := model.Time(caller.GetNotAfterUnixNanos()); {
-	case notAfter > bounds.Latest || notAfter == model.MaxTime:
-		return nil
-	case notAfter <= bounds.Earliest:
-		return access.NewExpiryError(caller)
-	default:
-		return apierror.New(apierror.ClockEvidenceMissing,
-			"the replica has no clock, and cannot decide whether the credential of %s has reached its expiry at %s; revocations still work",
-			model.Quote(caller.GetSubject()), notAfter)
-	}
-}
-
 // checkKnownExpiry refuses only a credential that has certainly expired.
 func (s *service) checkKnownExpiry(caller *wire.Caller) *apierror.Error {
 	if bounds := s.Replica.GetTimeBounds(); bounds.IsConfirmed && model.Time(caller.GetNotAfterUnixNanos()) <= bounds.Earliest {
@@ -36,11 +22,7 @@ func (s *service) checkKnownExpiry(caller *wire.Caller) *apierror.Error {
 
 // checkValidityWithoutClock refuses a credential that is expired or undecided.
 func (s *service) checkValidityWithoutClock(caller *wire.Caller) *apierror.Error {
-	bounds := s.Replica.GetTimeBounds()
-	if !bounds.IsConfirmed {
-		bounds.Interval = model.Interval{Latest: model.MaxTime}
-	}
-	return checkValidity(caller, bounds.Interval)
+	return access.CheckValidityWithoutClock(caller, s.Replica.GetTimeBounds())
 }
 
 // checkValidityUnlessReady is checkValidityWithoutClock for a call that takes no decision interval of its own.
@@ -61,7 +43,7 @@ func (s *service) checkValidityUnlessReady(caller *wire.Caller) *apierror.Error 
 // Operators end an outage with such calls and a certificate, so a replica refuses an undecided
 // credential only if it is a token, and the replica is not ready.
 func (s *service) checkLocalValidity(caller *wire.Caller) *apierror.Error {
-	failure := checkValidity(caller, s.Replica.GetTimeBounds().Interval)
+	failure := access.CheckValidity(caller, s.Replica.GetTimeBounds().Interval)
 	if failure != nil && failure.IsRetryable() && (caller.GetCertificateSerial() != "" || s.Replica.GetReadiness() == nil) {
 		return nil
 	}

@@ -72,7 +72,7 @@ func TestUndecidedCredentialCanOnlyRemoveAccessInAClockOutage(t *testing.T) {
 		}
 		readError := s.readState(t.Context(), caller, func(*queries.Reader, model.Interval) error { return nil })
 		requireReason("read", apierror.From(readError), test.everyOtherCall)
-		requireReason("stream", s.AuthenticateCaller(t.Context(), caller), test.everyOtherCall)
+		requireReason("open watch", s.checkValidityWithoutClock(caller), test.everyOtherCall)
 		requireReason("revoke", validateWrite(revoke), test.revoke)
 		requireReason("AcceptTime", validateWrite(f.NewAcceptTime(f.Now.Add(2*time.Hour))), test.acceptTime)
 	}

@@ -146,6 +146,8 @@ type feed struct {
 type Hub struct {
 	// Read runs a linearizable query. ReadForCaller also subjects it to admission control.
 	Read, ReadForCaller func(ctx context.Context, caller *wire.Caller, query func(*queries.Reader, model.Interval) error) error
+	// CheckValidityWithoutClock refuses a credential that has expired during a clock outage, or may have.
+	CheckValidityWithoutClock func(*wire.Caller) *apierror.Error
 	// GetShutdownError returns nil until the server is stopping.
 	GetShutdownError func() *apierror.Error
 	// Logger receives the panic that ends a feed.

@@ -133,8 +133,7 @@ func (w *watcher) sendPage(ctx context.Context, latest *feedState, page *Page) e
 		failure = latest.authorizeCaller(caller)
 	}
 	if failure == nil && latest.interval.Latest == model.MaxTime {
-		// Without a clock, only the server's Validator notices an expiry.
-		_, failure = w.credentials.AuthenticateCaller(ctx)
+		failure = w.hub.CheckValidityWithoutClock(caller)
 	}
 	if failure != nil {
 		return failure
