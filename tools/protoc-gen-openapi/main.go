@@ -26,6 +26,9 @@ var wordBoundary = regexp.MustCompile(`([a-z0-9])([A-Z])`)
 // object is a JSON object. Its members are written in sorted order.
 type object = map[string]any
 
+// grpcOnlyService has no JSON form.
+const grpcOnlyService = "grantd.v1.BackupService"
+
 func main() { protogen.Options{}.Run(generateDocument) }
 
 func generateDocument(plugin *protogen.Plugin) error {
@@ -85,6 +88,9 @@ func findDeclarations(files []*protogen.File) (unaryMethods []*protogen.Method, 
 			}
 		}
 		for _, service := range file.Services {
+			if service.Desc.FullName() == grpcOnlyService {
+				continue
+			}
 			for _, method := range service.Methods {
 				if !method.Desc.IsStreamingClient() && !method.Desc.IsStreamingServer() {
 					unaryMethods = append(unaryMethods, method)
