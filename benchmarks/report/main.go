@@ -1,4 +1,4 @@
-// Command report generates docs/performance.md and the figures of README.md from benchmarks/results.
+// Command report generates docs/performance.md, the figures of README.md and the journal's past runs from benchmarks/results.
 // Run it in the directory benchmarks.
 package main
 
@@ -22,6 +22,8 @@ var (
 	pageTemplate string
 	//go:embed figures.md.tmpl
 	figuresTemplate string
+	//go:embed past_runs.md.tmpl
+	pastRunsTemplate string
 
 	repeatedBlankLines = regexp.MustCompile(`\n{3,}`)
 )
@@ -60,6 +62,10 @@ func generateDocuments(repository string) (map[string]string, error) {
 	if err != nil {
 		return nil, err
 	}
+	pastRuns, err := renderTemplate(pastRunsTemplate, loaded)
+	if err != nil {
+		return nil, err
+	}
 	readmePath := filepath.Join(repository, "README.md")
 	readme, err := os.ReadFile(readmePath)
 	if err != nil {
@@ -71,7 +77,8 @@ func generateDocuments(repository string) (map[string]string, error) {
 		return nil, fmt.Errorf("%s lacks the line %q or %q", readmePath, figuresStart, figuresEnd)
 	}
 	return map[string]string{
-		filepath.Join(repository, "docs", "performance.md"): page,
+		filepath.Join(repository, "docs", "performance.md"):                         page,
+		filepath.Join(repository, "journal", "measurements", "runs-up-to-0.4.0.md"): pastRuns,
 		readmePath: before + figuresStart + "\n" + figures + "\n" + figuresEnd + after,
 	}, nil
 }

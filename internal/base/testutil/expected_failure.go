@@ -11,7 +11,7 @@ func ExpectFailure(t testing.TB, expectedError string, verify func() error) {
 	t.Helper()
 	switch err := verify(); {
 	case err == nil:
-		t.Fatalf("the known issue %q did not occur; if it is fixed, remove ExpectFailure and its line in README.md", expectedError)
+		t.Fatalf("the known issue %q did not occur; if it is fixed, remove ExpectFailure and its row in docs/known-issues.md", expectedError)
 	case expectedError == "" || !strings.Contains(err.Error(), expectedError):
 		t.Fatalf("the test failed with %q, expected the known issue %q", err, expectedError)
 	default:

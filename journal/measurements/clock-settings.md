@@ -1,0 +1,34 @@
+# `polaris` under `may-freeze` and `continuous`
+
+Version 0.4.0 failed 99% of the reference load under `may-freeze`. The question was whether [cheap quorum rounds](../decisions/quorum-rounds.md) end that at full size, and what they cost against leases.
+One build (commit 66df389, `CGO_ENABLED=0`) was both the generator and the replicas. The two settings alternated on a 32-core AMD EPYC VM that ran nothing else:
+
+```sh
+grantd bench --executable "$PWD/grantd" --workload polaris --duration 240s --json [--may-freeze]
+```
+
+Each run had 9.6M measured checks, no failed check or write, and no violation. The rows are in the order of the runs. Latencies are milliseconds, and three values are those of sites a, b and c.
+
+| Setting | Check p50 | p99 | p99.9 | Worst one-second p99 | Revoke p99 | CPU per check, µs | Peak RSS, MiB | Steal | Lateness p99 | Loading, s |
+|---|---|---|---|---|---|---|---|---|---|---|
+| `continuous` | 0.27, 0.26, 0.27 | 0.94, 0.90, 0.90 | 4.7, 3.3, 5.4 | 8.8 | 112, 95, 116 | 96.2 | 1,041 | 0.2% | 0.35 | 86 |
+| `may-freeze` | 37.9, 37.9, 46.6 | 45.6, 45.6, 53.2 | 53.2, 52.2, 63.5 | 68.6 | 145, 131, 152 | 112.7 | 1,043 | 1.1% | 0.37 | 87 |
+| `continuous` | 0.26, 0.26, 0.26 | 0.81, 0.78, 0.79 | 3.4, 2.1, 3.0 | 3.5 | 110, 95, 116 | 90.0 | 1,017 | 0.3% | 0.31 | 76 |
+| `may-freeze` | 39.4, 39.4, 48.1 | 56.3, 56.8, 68.6 | 71.7, 72.7, 89.1 | 110.6 | 172, 160, 182 | 122.7 | 1,004 | 25.0% | 2.53 | 86 |
+| `continuous` | 0.30, 0.31, 0.31 | 3.07, 3.04, 2.98 | 8.8, 6.7, 8.7 | 26.1 | 120, 111, 127 | 100.7 | 1,044 | 13.3% | 1.20 | 95 |
+| `may-freeze` | 38.9, 38.9, 47.6 | 49.7, 49.7, 59.9 | 62.5, 60.4, 73.7 | 91.1 | 160, 141, 166 | 120.6 | 1,058 | 17.0% | 1.47 | 104 |
+
+The collapse is gone for the SDK, also at 25% steal. In the first and the last pair, whose steal is similar, quorum rounds cost 16 and 20 µs a check, or 17% and 20%.
+The estimate from small runs had been about 16 µs. The ratio of the medians, 1.25, includes the difference in steal.
+
+## Other clients and rates
+
+One 30 s run with `--may-freeze --grants 300000` followed each `may-freeze` run above. None had a violation or a failed write. Their steal was not recorded.
+
+| Flag | Checks | Failed | Check p50 | p99 | Revoke p99 | CPU per check, µs | Peak RSS, MiB |
+|---|---|---|---|---|---|---|---|
+| `--interface grpc` | 1,200,725 | 0 | 37.9, 37.9, 46.6 | 44.0, 44.0, 50.2 | 145 | 95.3 | 556 |
+| `--interface json` | 1,200,497 | **1,200,112** | failed | failed | 1,540 | 124.4 | 567 |
+| `--check-rate 80000` | 2,401,620 | 0 | 42.5, 42.5, 52.2 | 52.7, 52.7, 62.0 | 164 | 65.3 | 618 |
+
+Of the failed JSON checks, 929,402 were `UNREACHABLE` and 270,710 were late. That run followed the one with 25% steal, and was not repeated. Its cause is unknown.
