@@ -1,8 +1,9 @@
 # Design journal
 
 Each entry is the history of one decision: the problem, the options with their measurements, the wrong guesses and the choice.
-The [glossary](../docs/glossary.md) defines the terms, Polaris among them. An entry's figures, names and limits are from the time of writing. The current figures are in [docs/performance.md](../docs/performance.md).
-Each `bug-NAME.md` has one bug: its finder, symptom, cause, fix and test. [cost-of-fixes](measurements/cost-of-fixes.md) measures them together. A file that names no cost has none that we know of.
+The [glossary](../docs/glossary.md) defines the terms. An entry's figures, names and limits are from the time of writing. The current figures are in [docs/performance.md](../docs/performance.md).
+
+`decisions/` and `measurements/` are indexed below. `bugs/` has [its own index](bugs/README.md). Older entries call versions 0.1.0, 0.2.0 and 0.3.0 the first, second and third release.
 
 | Area | Entry | Question |
 |---|---|---|
@@ -13,6 +14,7 @@ Each `bug-NAME.md` has one bug: its finder, symptom, cause, fix and test. [cost-
 |  | [revoke-latency](decisions/revoke-latency.md) | Which part of a revoke's latency can be avoided? |
 |  | [early-commit](decisions/early-commit.md) | Can a follower commit without a round trip to the leader? |
 |  | [lease-exchange](decisions/lease-exchange.md) | What may the lease protocol depend on? |
+|  | [quorum-rounds](decisions/quorum-rounds.md) | How can two cores afford a quorum round for every check? |
 |  | [protocol-cpu](measurements/protocol-cpu.md) | What do the log and the leases cost a replica that answers no check? |
 |  | [halving-cpu](measurements/halving-cpu.md) | Where does the CPU time of a check go, and why did ten attempts not halve it? |
 |  | [bulk-pacing](decisions/bulk-pacing.md) | How fast may writes enter the log before a lease is lost or a revoke is late? |
@@ -20,13 +22,23 @@ Each `bug-NAME.md` has one bug: its finder, symptom, cause, fix and test. [cost-
 |  | [partial-partitions](decisions/partial-partitions.md) | Which voter must lead when only some links are broken? |
 |  | [failover](decisions/failover.md) | What made a short stall at peak load last, and elections slow? |
 |  | [operation-ids](decisions/operation-ids.md) | How can outcomes be forgotten without running a write twice? |
+|  | [replaceable-operation-ids](decisions/replaceable-operation-ids.md) | How is the retry of a lost revoke kept from running again? |
 | Time and recovery | [time-model](decisions/time-model.md) | How is the time bounded when two of five witnesses are wrong? |
 |  | [clock-steps](decisions/clock-steps.md) | Which steps of all clocks are followed, and how is a wrong one refused and undone? |
+|  | [unslewed-counter](decisions/unslewed-counter.md) | How do leases stay independent of chrony's corrections? |
+|  | [credentials-without-a-clock](decisions/credentials-without-a-clock.md) | When does a credential expire during a clock outage? |
 |  | [recovery](decisions/recovery.md) | How does a replica know that its disk was restored? |
 |  | [restored-disks](decisions/restored-disks.md) | What stops a restored majority, or an abandoned history, from serving? |
 |  | [memory-images](decisions/memory-images.md) | How does a node notice that it was resumed from a snapshot? |
+|  | [sync-leases](decisions/sync-leases.md) | What keeps an undetected memory image from undoing a write? |
+|  | [vmclock-marker](decisions/vmclock-marker.md) | Can QEMU's VMClock device reveal a memory image? |
+|  | [two-versions-of-an-entry](decisions/two-versions-of-an-entry.md) | When can a cold start choose between two versions of an entry? |
+|  | [history-comparison](decisions/history-comparison.md) | Which history wins a cold start after data losses without a clock? |
+|  | [cold-start-with-a-hung-disk](decisions/cold-start-with-a-hung-disk.md) | How does a cold start finish while one disk hangs? |
 |  | [disaster-recovery](decisions/disaster-recovery.md) | How is a backup restored, or the floor lowered, without reviving access? |
+|  | [log-archive](decisions/log-archive.md) | How does a restore reach the lost cluster's exact state? |
 |  | [site-replacement](decisions/site-replacement.md) | How do new machines join without a quorum, with the right settings and list of nodes? |
+|  | [trust-record](decisions/trust-record.md) | How does every node learn the newest nodes, keys and authorities? |
 | Checks | [check-index](decisions/check-index.md) | How does one writer share millions of grants with lock-free readers? |
 |  | [bounded-checks](decisions/bounded-checks.md) | What keeps one caller's grants from making a check slow? |
 |  | [group-checks](decisions/group-checks.md) | How does a check find a path through nested groups, and what does it cost? |
@@ -49,6 +61,8 @@ Each `bug-NAME.md` has one bug: its finder, symptom, cause, fix and test. [cost-
 |  | [sublease-durations](decisions/sublease-durations.md) | How long should a sublease last? |
 |  | [forwarding-agent](decisions/forwarding-agent.md) | What does a check cost through an agent, against the SDK? |
 |  | [sessions](decisions/sessions.md) | How does open access end with its grant, without polling? |
+|  | [sessions-in-the-replica](decisions/sessions-in-the-replica.md) | Why does the replica evaluate sessions, instead of the client? |
+|  | [exec-tracing](decisions/exec-tracing.md) | What ends the command of `exec` if grantd is killed? |
 |  | [ssh-recipe](decisions/ssh-recipe.md) | How does `sshd` keep its own rules under a session, and how does PAM learn the database? |
 |  | [adapters](decisions/adapters.md) | How do other systems' requests map safely onto checks? |
 | Overload | [saturation](measurements/saturation.md) | What limits the checks per second of one replica? |
@@ -66,27 +80,37 @@ Each `bug-NAME.md` has one bug: its finder, symptom, cause, fix and test. [cost-
 |  | [background-work](decisions/background-work.md) | How are sealing, compactions and checkpoints kept cheap, and behind other work? |
 |  | [restart](decisions/restart.md) | Where does the time of a restart or a restore go, and how is the index saved while it changes? |
 |  | [cluster-format](decisions/cluster-format.md) | How do the rules of apply change during a rolling upgrade? |
+|  | [migration-by-cold-start](decisions/migration-by-cold-start.md) | How do old formats open without being served? |
+|  | [fixtures-of-the-rules](decisions/fixtures-of-the-rules.md) | How does a test notice that a rule of a released format has changed? |
+|  | [action-sets-of-old-delegations](decisions/action-sets-of-old-delegations.md) | How do old delegations get the action sets that they named? |
 | Features | [group-writes](decisions/group-writes.md) | How are memberships, action sets and issuers stored and verified, so that nothing widens? |
 |  | [renewal](decisions/renewal.md) | How is a grant extended in place, and what if the renewal races its expiry? |
 |  | [lookups](decisions/lookups.md) | How does a paged lookup list each subject once, without state? |
 |  | [elevation](decisions/elevation.md) | How does one write end all the grants of an entitlement? |
 |  | [elevation-workflow](decisions/elevation-workflow.md) | How do bundles, stored groups, updates and extensions avoid changing the check? |
+|  | [request-bounds-and-paths](decisions/request-bounds-and-paths.md) | What does a request ask for, and when does its access end? |
 |  | [entitlement-authority](decisions/entitlement-authority.md) | How is an entitlement kept from outliving the authority of its author? |
 |  | [approver-webhook](decisions/approver-webhook.md) | How do five nodes send one message? |
 |  | [scim](decisions/scim.md) | What must be stored for an identity provider, and what may it do? |
+|  | [people](decisions/people.md) | Which subjects are one person? |
+|  | [unconfirmed-activations](decisions/unconfirmed-activations.md) | How is a new hire told from a returning user? |
 |  | [audit](decisions/audit.md) | How is every write recorded and streamed without slowing checks? |
 |  | [audit-archive](decisions/audit-archive.md) | How do 3 billion audit records stay searchable, and how is a flood kept from evicting them? |
+|  | [audit-membership-history](decisions/audit-membership-history.md) | How does an audit search judge membership as of each event? |
 |  | [sign-in](decisions/sign-in.md) | How are tokens verified without the wall clock? |
 |  | [console](decisions/console.md) | How does the console work without authority or state of its own? |
+|  | [cluster-page-peer-statuses](decisions/cluster-page-peer-statuses.md) | How do the Cluster page and `doctor` reach the same diagnosis? |
 |  | [import](decisions/import.md) | How does an interrupted import resume without duplicates? |
 |  | [certificate-authority](decisions/certificate-authority.md) | How is the CA replaced without refusing a caller, and how does it stay retired? |
 |  | [operator-input](decisions/operator-input.md) | How is input kept from being dropped or widened, and how does a removal report its effect? |
 | Code | [package-layout](decisions/package-layout.md) | Where do the package boundaries run? |
+|  | [node-split](decisions/node-split.md) | How is the protocol's node divided? |
 |  | [write-declarations](decisions/write-declarations.md) | Where is a kind of write declared, so that no layer can forget it? |
 | Verification | [models](decisions/models.md) | What did model checking find? |
 |  | [simulator](decisions/simulator.md) | What does the simulator cover, and can it fail? |
 |  | [test-scheduling](decisions/test-scheduling.md) | How many clusters can tests run at once, and what keeps `go test ./...` quick? |
 |  | [history-checker](decisions/history-checker.md) | How is every answer of a long run judged? |
+|  | [partitioned-verification](decisions/partitioned-verification.md) | How are 30M grants verified in bounded memory? |
 |  | [independent-check](bugs/independent-check.md) | Do the promises hold on real processes? |
 |  | [access-check](decisions/access-check.md) | Do sessions, SCIM and the console hold where they meet other features? |
 |  | [storage-and-reuse-review](bugs/storage-and-reuse-review.md) | What did a review of reused subjects, operation IDs, sealing and early commits find? |
@@ -97,10 +121,17 @@ Each `bug-NAME.md` has one bug: its finder, symptom, cause, fix and test. [cost-
 |  | [check-replicas](decisions/check-replicas.md) | What do many check replicas cost the leader and the links between sites? |
 |  | [scaling-limits](measurements/scaling-limits.md) | Where does the design stop scaling? |
 | Measurement | [load-generator](decisions/load-generator.md) | How does the generator stay out of the latency that it measures? |
+|  | [vm-workloads](decisions/vm-workloads.md) | What do the workloads `polaris-vm` and `global` send? |
 |  | [delay-proxy](decisions/delay-proxy.md) | How are delay and partitions simulated without root? |
 |  | [operation-latency](measurements/operation-latency.md) | Which of the other calls were slow, and why? |
 |  | [etcd-comparison](measurements/etcd-comparison.md) | How is the comparison with etcd kept fair? |
 |  | [peer-comparison](measurements/peer-comparison.md) | How do checks compare with SpiceDB and OpenFGA, and the agent with OPA? |
-|  | [first-release-performance](measurements/first-release-performance.md) | What did the first release measure on one machine? |
+|  | [first-release-performance](measurements/first-release-performance.md) | What did version 0.1.0 measure on one machine? |
 |  | [first-release-scaling](measurements/first-release-scaling.md) | What did it measure on separate machines? |
-|  | [second-release-machines](measurements/second-release-machines.md) | What did the second release and its agents measure there? |
+|  | [second-release-machines](measurements/second-release-machines.md) | What did version 0.2.0 and its agents measure there? |
+|  | [runs-up-to-0.4.0](measurements/runs-up-to-0.4.0.md) | What did versions 0.1.0 to 0.4.0 measure, and which targets did they miss? |
+|  | [sizing-up-to-0.4.0](measurements/sizing-up-to-0.4.0.md) | How much memory and disk did those versions use? |
+|  | [cost-of-fixes](measurements/cost-of-fixes.md) | What did the bug fixes of version 0.4.0 cost together? |
+|  | [polaris-0.3.0-and-0.4.0](measurements/polaris-0.3.0-and-0.4.0.md) | Is version 0.4.0 slower than 0.3.0? |
+|  | [clock-settings](measurements/clock-settings.md) | What does `may-freeze` cost against `continuous` at full size? |
+|  | [vm-workloads](measurements/vm-workloads.md) | What do `polaris-vm` and `global` measure at a small scale? |

@@ -31,4 +31,7 @@ One 30 s run with `--may-freeze --grants 300000` followed each `may-freeze` run 
 | `--interface json` | 1,200,497 | **1,200,112** | failed | failed | 1,540 | 124.4 | 567 |
 | `--check-rate 80000` | 2,401,620 | 0 | 42.5, 42.5, 52.2 | 52.7, 52.7, 62.0 | 164 | 65.3 | 618 |
 
-Of the failed JSON checks, 929,402 were `UNREACHABLE` and 270,710 were late. That run followed the one with 25% steal, and was not repeated. Its cause is unknown.
+Of the failed JSON checks, 929,402 were `UNREACHABLE` and 270,710 were late. That run followed the one with 25% steal, and was not repeated.
+It also had a flaw: `--grants 300000` scales the clients down to 500, and each JSON client opens at most four HTTP/1.1 connections. At 40,000 checks/s and about 41 ms a check,
+1,640 of those 2,000 connections are busy on average, so a slightly higher latency makes the clients' queues grow without bound.
+The run therefore does not show whether the replicas can sustain JSON. Repeat it with `--connections 5000`.

@@ -1,0 +1,467 @@
+# Bugs
+
+Each entry has a bug's symptom, cause, fix and test, as of the time of writing. An entry that names no cost has none that is known.
+[Known issues](../../docs/known-issues.md) lists what is still open. The entries are in the order of their file names.
+
+- [After two data losses, an abandoned history could win a cold start](abandoned-history-with-constant-dates.md)
+- [The runbook's loop around accept-data-loss never ended](accept-data-loss-cannot-be-repeated.md)
+- [`accept-time` with the right time admitted wrong witnesses](accepted-time-admits-wrong-witnesses.md)
+- [An accepted time stayed in force](accepted-time-never-expired.md)
+- [`accept-time` resumed the old state of memory images](accepted-time-resumes-images.md)
+- [An admin's suspension of a SCIM user missed the spelling of its tokens](admin-suspension-misses-token-spelling.md)
+- [An abstract socket ended the agent with a `chmod` error](agent-abstract-socket.md)
+- [An agent lost a cluster whose nodes all moved within a minute](agent-loses-moved-nodes.md)
+- [An agent reused an ended sublease](agent-reused-sublease.md)
+- [An agent could repeat its snapshot for as long as writes were fast](agent-snapshot-outlasts-feed.md)
+- [On an agent's stream, a quorum check delayed the others](agent-stream-quorum-delay.md)
+- [`--all-grants` omitted grants after their set gained an action](all-grants-omits-grants-after-new-action.md)
+- [`list-subjects --all-grants` omitted or repeated a subject after a renewal](all-grants-repeats-subject-after-renewal.md)
+- [An ambiguous reuse removed the role of another spelling](ambiguous-reuse-ignores-spellings.md)
+- [Twelve anonymous probes of 5 bytes blocked all large requests](anonymous-probes-reserve-memory.md)
+- [The audit archive dropped records at its disk budget](archive-drops-records-at-budget.md)
+- [Replacing the disks in turn lost the audit archive](archive-lost-in-replacement.md)
+- [`audit verify` accepted a cut or recomputed export by default](audit-verify-accepts-cut-export.md)
+- [Open: backups are not signed](backups-are-unsigned.md)
+- [Restarts during a clock outage lost the baseline](baseline-lost-in-clock-outage.md)
+- [After a stall, `BatchCheck` denied a grant a second before its expiry](batch-check-denies-after-stall.md)
+- [`BatchCheck` repeated until its timeout in an expiry storm](batch-check-repeats-in-expiry-storm.md)
+- [`batch` ignored a signal while it read its input](batch-ignores-signal.md)
+- [A batch's grant survived the revocation after it](batch-reorders-writes.md)
+- [The SDK resent an addition after its refused removal](batch-resends-past-refused-removal.md)
+- [A batch of removals that matched nothing took a quorum round for each line](batch-searches-subjects-in-turn.md)
+- [`batch --json` withheld the IDs that a retry needs](batch-withholds-operation-ids.md)
+- [A blocked HTTP/1.0 download that was cut off looked complete](blocked-download-looks-complete.md)
+- [One broken link of the first voter prevented every cold start](broken-link-prevents-cold-start.md)
+- [A request for one part of a bundle got another part's actions](bundle-part-gets-other-actions.md)
+- [An opaque request target skipped the check behind Caddy](caddy-opaque-target.md)
+- [A caller that froze with the replica got stale checks](caller-freezes-with-replica.md)
+- [A canceled watch crashed its replica, and then the others](canceled-watch-crashes-replica.md)
+- [A catch-up over a slow link collapsed into retransmissions](catch-up-on-slow-link.md)
+- [On a slow link, revocations of other subjects ended a valid session or prolonged an expired one](changes-discard-each-explain.md)
+- [`grantd check` exited seconds after its decision](check-exits-long-after-its-decision.md)
+- [An independent review of the check plane and the group search](check-plane-review.md)
+- [The history checker accepted an action that returned to a delegation](checker-accepts-returned-action.md)
+- [Damage to the check index survived a restart](checkpoint-keeps-damage.md)
+- [An index checkpoint repeated a panic at every start](checkpoint-repeats-panic.md)
+- [A running client could not write after the floor was lowered](client-cannot-write-after-lowered-floor.md)
+- [The SDK's clock stopped while its machine was suspended](client-clock-stops-in-suspension.md)
+- [Checks stop after a freeze of all machines, or without time servers](clock-refusal-names-no-action.md)
+- [During a quarantine, confirm-disks said that no node waits](confirm-disks-in-quarantine.md)
+- [A truthful confirmation let a memory image undo a revoke](confirmation-leaves-rival-pin.md)
+- [Recovery silently replaced a log that had an acknowledged revoke](conflicting-logs-in-recovery.md)
+- [Forms accepted mistakes, or did other things than they said](console-forms-accept-mistakes.md)
+- [Grants claimed a complete answer to a scoped issuer](console-grants-incomplete-for-issuer.md)
+- [The form for deleting a group omitted its parent groups](console-group-deletion-omits-parents.md)
+- [No page said that a suspension disables entitlements](console-hides-disabled-entitlements.md)
+- [Reinstate restored groups that no page showed](console-hides-returning-groups.md)
+- [The list of what an account had given omitted running access](console-omits-issued-access.md)
+- [The console overstated how many failures the cluster tolerates](console-overstates-margin.md)
+- [The console's nginx example did not verify the nodes](console-proxy-unverified.md)
+- [Pages showed durations and access that did not count](console-shows-void-access.md)
+- [A copied data directory hid a third lost disk](copied-data-directory.md)
+- [A copy from a replaced machine hid a third restored disk](copy-from-replaced-machine.md)
+- [Process crashes in a cold start needed an operator](crash-in-cold-start.md)
+- [A credential that was not valid yet could revoke and suspend](credential-acts-before-start.md)
+- [No credential expired during a clock outage](credentials-outlive-clock-outage.md)
+- [A command's descendants outlive `SIGKILL` to both processes of `exec`](daemon-outlives-killed-exec.md)
+- [A data loss undid a node's move, and the cluster never served again](data-loss-undoes-node-move.md)
+- [The step of a dead witness stopped revokes](dead-witness-step.md)
+- [`saved_mark_beyond_restore` took full effect only at the second start](declaration-ignored-at-first-start.md)
+- [A delayed `node add` undid a replacement](delayed-node-add-undoes-replacement.md)
+- [A delayed renewal gave `EXPIRED` and then `ALLOWED`](delayed-renewal-follows-expiry.md)
+- [A network stall made a valid grant uncertain early](delayed-round-makes-check-uncertain.md)
+- [A delegation kept an action that left its action set](delegation-keeps-removed-action.md)
+- [`dev up` could give a saved port to another endpoint](dev-up-takes-saved-port.md)
+- [`GODEBUG=asyncpreemptoff=1` stalled a replica](disabled-preemption-stalls-collection.md)
+- [A heartbeat brought a discarded baseline back](discarded-baseline-is-replaced.md)
+- [A disk that hung just before a long partition healed stopped four voters](disk-hangs-as-partition-heals.md)
+- [A distant voter never completed its rejoin under load](distant-voter-never-rejoins.md)
+- [Damage under a running replica changed the result of a write](divergent-outcomes.md)
+- [`doctor` named a stopped check replica as the cause of an outage](doctor-blames-check-replica.md)
+- [`doctor` and the console blamed a correct clock](doctor-blames-correct-clock.md)
+- [`doctor` omitted a refusing voter while another node was down](doctor-hides-node.md)
+- [Doctor passed although no authority could end an outage](doctor-misses-recovery-scope.md)
+- [`doctor` found no problem while three disks hung](doctor-misses-stalled-log.md)
+- [Doctor reported a skipped release during a supported upgrade](doctor-refuses-direct-upgrade.md)
+- [`doctor` only warned of expired server certificates](doctor-understates-expired-certificate.md)
+- [`doctor` promised a recovery to a release that cannot read the state](doctor-unsupported-format.md)
+- [`doctor` never succeeded after a restore with a check replica](doctor-waits-for-former-node.md)
+- [The third release refused a synced configuration](downgrade-refuses-synced-file.md)
+- [A small step was followed once it had lasted 2,000 times its size](drift-bound-ends-covered-step.md)
+- [A finished acceptance admitted a later step](earlier-accepted-time.md)
+- [A voter of the third release spreads a step to upgraded voters (open)](earlier-release-spreads-step.md)
+- [A pending request from before the upgrade survived a deactivation](earlier-request-survives-deactivation.md)
+- [Open: over gRPC, an empty list of actions requests the whole entitlement](empty-actions-over-grpc.md)
+- [An empty batch ended the agent](empty-batch-panics.md)
+- [One empty element made an agent refuse a whole batch](empty-element-fails-batch.md)
+- [Envoy hid invalid UTF-8 in a path from the check](envoy-hides-invalid-path-bytes.md)
+- [One undecided first check failed `exec`](exec-fails-in-an-election.md)
+- [A long `--kill-delay` outlasted the expiry](exec-kill-delay-passes-expiry.md)
+- [`grantd exec` killed the filter of its own output](exec-kills-inherited-processes.md)
+- [`exec` killed an inherited filter that had threads](exec-kills-threaded-filter.md)
+- [A descendant that kept forking survived its session](exec-misses-forking-descendant.md)
+- [`exec` missed a descendant that `/proc` hides](exec-misses-hidden-descendant.md)
+- [A slow token response ended the sign-in](exit-loses-refresh-token.md)
+- [The SDK trusted a server below an expired intermediate authority](expired-intermediate-decides-checks.md)
+- [A check that waited for a final expiry delayed valid ones](expiry-wait-delays-valid-checks.md)
+- [An explanation named false causes](explanation-names-false-cause.md)
+- [The check of the audit export passed although the confirmed disks lacked a revoke](export-check-compares-only-indexes.md)
+- [A replica ignored a damaged MANIFEST that an export had found](export-damaged-manifest.md)
+- [`audit export --follow` waited forever once all nodes had moved](export-loses-moved-nodes.md)
+- [One voter's gap ended an audit export](export-stops-at-one-voters-gap.md)
+- [The webhook dropped the message of break-glass access that still ran](extended-break-glass-message-dropped.md)
+- [An extended request could not be released an hour after its own end](extended-request-cannot-be-released.md)
+- [An extension after a lowered floor made the replicas diverge](extension-after-lowered-floor.md)
+- [The last approver of an extension could not revoke it](extension-approver-cannot-revoke.md)
+- [An approved extension listed an action that checks refused](extension-lists-lost-action.md)
+- [An import that failed before its first row forgot later revocations](failed-import-forgets-revocations.md)
+- [Failed mark writes cost a node its Raft ID](failed-mark-write.md)
+- [`continuous` on a machine that freezes (partly fixed)](false-continuous-declaration.md)
+- [A very fast timebase stops service while a site is down](fast-counter-during-site-outage.md)
+- [One fast voter ended credentials early on all five](fast-voter-expires-credentials.md)
+- [Two fast voters made a third report a freeze for good](fast-voters-feign-freeze.md)
+- [An agent's feed kept its old certificate](feed-keeps-old-certificate.md)
+- [Fenced voters never returned beside the second release](fence-beside-second-release.md)
+- [A returning site gave up its Raft IDs beside a hung disk](fenced-voter-retires-beside-hung-disk.md)
+- [Five ordinary files were refused without their cause](file-errors-name-no-cause.md)
+- [Fixed time limits assumed fast DNS and a near operator](fixed-limits-assume-a-fast-network.md)
+- [`backup follow` copied a restore entry that founded no cluster](follow-copies-abandoned-restore.md)
+- [The rule for an image's forgotten vote had no model](forgotten-vote-has-no-model.md)
+- [An entitlement of the second release outlived its author's authority](format-2-entitlement-outlives-author.md)
+- [The change to format 4 beside a hung disk stopped writes](format-change-beside-hung-disk.md)
+- [The change to format 4 stopped three voters](format-change-stops-three-voters.md)
+- [A replica that had fed an agent kept two check indexes](former-agent-pins-index.md)
+- [A former user's token or certificate acted as the name's new user](former-user-credentials.md)
+- [A frozen voter with a baseline ignored the shared lower bound](frozen-baseline-ignores-lower-bound.md)
+- [Two frozen voters bound machines that rebooted in turn](frozen-baselines-bind-reboots.md)
+- [A frozen leader decided writes with an old interval](frozen-leader-write.md)
+- [A frozen voter accepted an expired credential in a clock outage](frozen-voter-accepts-expired-credential.md)
+- [A frozen voter forgot its corrected lower bound, and accepted an expired certificate](frozen-voter-loses-corrected-bound.md)
+- [Evidence from before a freeze confirmed a wrong witness](frozen-voters-as-witnesses.md)
+- [A full check index would stop every replica](full-index-panics.md)
+- [Explain showed the reason of a group's deletion to members and checkers](group-deletion-reason-disclosed.md)
+- [gRPC streams held memory after their handlers, or stayed charged after their end](grpc-streams-outlive-handlers.md)
+- [A client that closed its sending side lost its last responses](half-close-truncates-output.md)
+- [A hand-over restarted the timeout of a waiting gRPC call](hand-over-restarts-timeout.md)
+- [Healthy, connected voters wait for another voter or an operator](healthy-voters-wait.md)
+- [A hijacked connection outlived its revoke](hijacked-connection-outlives-revoke.md)
+- [Faults of two host clocks ended a covered step](host-clock-faults-end-covered-step.md)
+- [A brief step of a host clock stopped a cluster without one site](host-step-during-site-outage.md)
+- [A hung disk of a voter with an earlier release stops four upgraded voters](hung-disk-of-earlier-release.md)
+- [A hung disk drew four healthy voters into a cold start that could not finish](hung-disk-starts-cold-start.md)
+- [A check process with a hung event loop was never replaced](hung-loop-not-replaced.md)
+- [The rules for memory images do not hold beside the second release (open)](image-beside-second-release.md)
+- [An image from before format 4 forked the log](image-from-before-format-4.md)
+- [A memory image that meets two frozen voters undoes a revoke (open)](image-meets-frozen-voters.md)
+- [One memory image allowed a revoked grant in three ways](image-proves-stale-state.md)
+- [A memory image acknowledged a write with another write's result](image-reuses-request-ids.md)
+- [An image within its read lease answered from its old state](image-within-its-read-lease.md)
+- [An import after a restore created revoked grants again](import-after-restore-revives-grants.md)
+- [`import` dropped the zone of `2030-01-31 UTC`](import-drops-utc-after-date.md)
+- [Below format 4, the replay dropped the records of imports](import-revives-row-after-downgrade.md)
+- [After a restore, a repeated import revived rows that were removed by name](import-revives-row-removed-by-name.md)
+- [`import` skipped valid rows by the floor of a replica that did not serve](import-skips-rows-by-stale-floor.md)
+- [The assignments of inactive users had no quota](inactive-assignments-have-no-quota.md)
+- [The independent check of the promises](independent-check.md)
+- [Sessions outlast their last grant after a longer one has ended indirectly (open)](indirectly-ended-grant-outlasts-expiry.md)
+- [An interrupted replay left an entry that refused the push](interrupted-replay-leaves-former-user.md)
+- [A decision interval exceeds `max_clock_uncertainty` (open)](interval-exceeds-uncertainty-limit.md)
+- [One refused write stopped every audit export](invalid-timestamp-stops-audit-export.md)
+- [An independent review of the isolation between callers](isolation-review.md)
+- [Access that an update kept outlasted the group that kept it](kept-access-outlasts-group.md)
+- [Replicas kept fetching the signing keys on a silent connection](key-refresh-on-silent-connection.md)
+- [Kubernetes refused a permitted list or watch of one name](kubernetes-name-selector.md)
+- [A token's groups escaped the bounds on writes](large-caller-escapes-write-bounds.md)
+- [A late repetition asked for more than the request that it repeated](late-repetition-widens-access.md)
+- [Replaying the later of two exports first left former names](later-export-first-keeps-former-name.md)
+- [`accept-grants` refused after two exports were replayed in chronological order](later-export-removes-receipt.md)
+- [Delegations and requests ignored memberships after the 32nd](latest-membership-ignored.md)
+- [Leaders with the entries of an image marked their disks as old](leaders-with-entries-of-an-image.md)
+- [Review of the lease exchange, link epochs and test changes](lease-and-epoch-review.md)
+- [The `index` of an empty list revealed grants outside an issuer's scope](list-index-reveals-grants.md)
+- [Lists disagreed on an expired grant](lists-disagree-on-expiry.md)
+- [`WaitUntilReady` never returned after a delay of a minute](local-checker-never-ready.md)
+- [A silent identity provider failed a command whose token was valid](login-refresh-blocks-command.md)
+- [accept-data-loss succeeded although its consent was lost](lost-consent-reported-as-accepted.md)
+- [`accept-data-loss` succeeded without an effect](lost-consent.md)
+- [One flipped bit in a log store lost an acknowledged revoke](lost-log-suffix.md)
+- [After a lost reinstatement, a new hire inherited a role](lost-reinstatement-hides-reuse.md)
+- [Below the disk reserve, a batch with a grant was refused with its revocations](low-resources-refuse-revocations.md)
+- [A request could be approved after its entitlement's lowered timeout](lower-approval-timeout-keeps-requests.md)
+- [The loss of the last baselines revived an expired credential](lower-bound-falls-back.md)
+- [After five reboots in a clock outage, one node revived an expired credential](lower-bound-is-not-shared.md)
+- [A lowered floor revived a former user's certificate](lower-floor-former-certificate.md)
+- [Lowering the floor failed on a voter that had been down](lower-floor-lagging-voter.md)
+- [Lowering the floor revoked every recently renewed grant](lower-floor-revokes-renewed.md)
+- [Lowering the floor stopped the purge](lower-floor-stops-purge.md)
+- [An early last correct time deleted the audit archive](lowered-floor-expires-archive.md)
+- [A search by time omitted events after the floor was lowered](lowered-floor-hides-audit-events.md)
+- [The majority guard counted a voter that was just replaced](majority-guard-counts-replaced-voter.md)
+- [One flipped bit in a MANIFEST revived a revoked grant](manifest-bit.md)
+- [The manual contradicted itself in fifteen places](manual-contradicts-itself.md)
+- [A large request got OVERLOADED on an idle replica](memory-waiter-misses-wakeup.md)
+- [The middleware admitted encoded slashes](middleware-admits-encoded-slash.md)
+- [One revoke made the middleware refuse everybody on that connection](middleware-poisons-connection.md)
+- [Over HTTP/1.0, a response that was cut off looked complete](middleware-truncation-looks-complete.md)
+- [A stream without a caller's clock used a lease across a freeze](missing-caller-clock-counts-as-running.md)
+- [A missing PAM file admitted PostgreSQL users without a grant](missing-pam-file.md)
+- [The removal of a misspelled subject exited with 0](misspelled-subject-exits-zero.md)
+- [A new hire whose name differed only in letter case inherited the leaver's roles](new-hire-in-other-case-inherits-role.md)
+- [A new leader of three voters never committed](new-leader-stalls-three-voters.md)
+- [A leader with a hung disk kept leading during a clock outage](no-handover-in-clock-outage.md)
+- [`node add` admitted keys that the cluster had refused](node-add-reuses-refused-keys.md)
+- [A rotation or a new machine lost the nodes' other authorities and scopes](node-authorities-lost.md)
+- [A node command before the replay hid a voter's retired key](node-command-hides-retired-key.md)
+- [A node command undid an acknowledged replacement](node-command-undoes-replacement.md)
+- [A new node's directory lacked the files of SCIM and the webhook, without notice](node-directory-lacks-files.md)
+- [An offboarding at the end of a full log entry panicked](offboarding-exceeds-entry-positions.md)
+- [A SCIM offboarding missed a subject that differs in letter case](offboarding-misses-letter-case.md)
+- [After a lost rename, an offboarding left the user's access](offboarding-misses-lost-rename.md)
+- [A failed offline backup changed its source](offline-backup-changes-source.md)
+- [An offline backup refused over 128 MiB of unapplied log](offline-backup-long-log.md)
+- [A coordinator of the third release founded an empty cluster without a confirmation](old-coordinator-founds-empty-cluster.md)
+- [One restored machine made the synced voters drop their list of nodes](old-disk-overrides-synced-files.md)
+- [An upgrade made the running audit export unusable](old-exporter-corrupts-export.md)
+- [An old operation ID ran during a clock outage](old-operation-id-runs-without-clock.md)
+- [Old records of the scopes blocked a recovery](old-scope-records-block-recovery.md)
+- [One wrong witness blocked three voters after a power loss](one-wrong-witness-blocks-reboots.md)
+- [An outdated mark made a current disk count as old](outdated-mark-condemns-disk.md)
+- [An outdated page proved a restored disk current](outdated-page-proves-restored-disk.md)
+- [A refresh in progress made a new key's token UNAUTHENTICATED](outdated-refresh-refuses-token.md)
+- [A delayed node command restored a retired key](overlapping-node-commands.md)
+- [Five open effects of overload](overload-outlasts-its-cause.md)
+- [A single write of 30 MiB entered the log](oversized-write.md)
+- [A paced handshake could starve behind those of its host's checks](paced-handshake-starves.md)
+- [An entitlement with a padded name could not be narrowed](padded-entitlement-cannot-be-narrowed.md)
+- [A padded stream message held an event loop](padded-stream-message-holds-loop.md)
+- [Overlapping handshakes kept starved replicas apart after a partition](peer-handshakes-overlap.md)
+- [A pending request regained a removed action](pending-request-regains-action.md)
+- [A node that failed every 11 s stalled writes each time](periodic-write-stalls.md)
+- [A leader pinned a triple although another voter had four links](pin-of-unlinked-voters.md)
+- [Three healthy voters wait after two members of a pinned triple fail (open)](pin-outlasts-its-members.md)
+- [A new PostgreSQL connection could outlive the expiry](postgresql-connection-outlives-expiry.md)
+- [A power loss just after a node change prevented the cold start](power-loss-forgets-node-change.md)
+- [A shortage of CPU costs the leader and the clock](processor-shortage-stops-checks.md)
+- [Behind a proxy, an executed write was reported as failed](proxy-error-hides-executed-write.md)
+- [A replica that refused the proxy's certificate gave every user 401](proxy-refusal-reaches-users.md)
+- [The push revoked the grants of a recreated user](push-revokes-recreated-user.md)
+- [A batch behind its caller's bulk load got OUTCOME_UNKNOWN](queued-batch-times-out.md)
+- [Sessions outlasted their last grant while their `Explain` calls were queued](queued-explain-outlasts-expiry.md)
+- [Refusals beyond a quota could fill the disks](quota-refusals-unlimited.md)
+- [The race tests crashed now and then](race-detector-crashes-in-bubbles.md)
+- [A list showed a revoked grant as unrevoked when the floor jumped](read-across-floor-jump-omits-revocation.md)
+- [Reboots let a young memory image undo a revoke](reboots-hide-young-image.md)
+- [Two freezes and two reboots in a clock outage prolong credentials](reboots-inherit-frozen-baselines.md)
+- [A reboot of all machines in a clock outage revived expired credentials](reboots-revive-expired-credential.md)
+- [Recent snapshots of three machines silently lost writes](recent-snapshots.md)
+- [A recreated user hid the reuse of its name](recreated-user-hides-reuse.md)
+- [Refused writes hid other records from the archive's budget](refusals-hide-archive-size.md)
+- [One refused write exceeded the audit quota](refused-write-exceeds-audit-quota.md)
+- [After a restore, a user whose name changed in letter case stayed locked out](reinstatement-keeps-other-spelling-refused.md)
+- [A rejected checkpoint stayed in memory during the rebuild](rejected-checkpoint-memory.md)
+- [A rebooted voter never rejoined without a link to the leader](rejoin-without-leader-link.md)
+- [Two removals reported access that had already ended](removal-counts-ended-access.md)
+- [A removal counted the memberships of a deleted group](removal-counts-membership-of-deleted-group.md)
+- [Two removals in one log entry both counted one grant](removals-in-one-entry-count-twice.md)
+- [A removed action returned to old delegations and requests](removed-action-returns.md)
+- [A removed CA stayed trusted on open connections](removed-authority-stays-trusted.md)
+- [A removed node returned after a data loss](removed-node-returns-after-data-loss.md)
+- [A requester who was removed from an entitlement kept its running access](removed-requester-keeps-access.md)
+- [Open: after two restores, a change that no export has leaves a former name](rename-in-no-export.md)
+- [A token's renewal made the SDK forget that a replica was silent](renewal-forgets-silent-replica.md)
+- [The results of a batch of renewals were not charged](renewal-results-uncharged.md)
+- [A renewal to the present end was free](renewal-without-effect-is-free.md)
+- [Certificates were refused when a renewed authority's former certificate expired](renewed-authority-ignored.md)
+- [A batch that was sent twice ran a grant after its revocation](repeated-batch-reorders-writes.md)
+- [The repetition of one part of a bundle gained actions](repeated-bundle-part-gains-actions.md)
+- [Repeated cancellations filled the disk below the reserve](repeated-cancellations-fill-disk.md)
+- [Extend, Back and Extend said "Access extended."](repeated-extension-reports-success.md)
+- [A repeated import reported imported rows as refused](repeated-import-refuses-imported-rows.md)
+- [`replay-audit` accepted the export of an earlier data loss](replay-accepts-export-of-earlier-loss.md)
+- [`replay-audit` accepted an export that lacked the lost revocations](replay-accepts-export-of-other-branch.md)
+- [After a restore, a renamed and deactivated user's token worked in another letter case](replay-admits-renamed-leaver.md)
+- [After a restore, a suspended and renamed user's token worked in another letter case](replay-admits-renamed-suspended-user.md)
+- [After a restore that undid an upgrade, no release could replay the export](replay-after-downgrade.md)
+- [After the replay of a shorter export, that of the complete one always failed](replay-fails-on-renamed-inactive-user.md)
+- [The replay failed after a reverted rename of a group](replay-fails-on-reverted-group-rename.md)
+- [A second replay left a placeholder user that blocked its name](replay-leaves-former-entry.md)
+- [After two restores, the export in between could not be replayed](replay-misses-fork-among-evicted-records.md)
+- [The replay missed a SCIM deletion of cluster format 2](replay-misses-format-2-deletion.md)
+- [After a restore, a new SCIM group got a former group's grants](replay-misses-group-rename.md)
+- [The replay kept a user whose name had passed to another](replay-misses-interim-user.md)
+- [A restore lost the reuse of a SCIM name](replay-misses-name-reuse.md)
+- [The replay missed a reuse during an admin's suspension](replay-misses-reuse-during-suspension.md)
+- [After a restore, a former user's certificate acted as the name's new user](replay-misses-reuse-of-inactive-entry.md)
+- [After a restore, a new hire got the groups of its name's former owner](replay-misses-user-rename.md)
+- [Beside the third release, the receipt of a replay applied to a later data loss](replay-receipt-outlives-loss.md)
+- [`replay-audit` refused the export after a second restore of one backup](replay-refuses-export-after-second-restore.md)
+- [`replay-audit` refused the export if a surviving log ended with an uncommitted write](replay-refuses-export-after-uncommitted-entry.md)
+- [`replay-audit` refused an export that ends before uncommitted entries](replay-refuses-export-that-ends-at-fork.md)
+- [A replay locked out the recovery certificate through another letter case](replay-refuses-recovery-spelling.md)
+- [A lost user that shared an external ID could not be offboarded](replay-skips-shared-external-id.md)
+- [`replay-audit` stopped at the removal of the last admin](replay-stops-at-last-admin.md)
+- [A restore stopped at "may have a retired key", and both remedies failed](replay-suspects-replaced-voter.md)
+- [A restore admitted a suspended user's other letter cases](replayed-suspension-of-lost-user-is-exact.md)
+- [A request form granted parts that it never showed](request-form-grants-unseen-parts.md)
+- [A pod's memory for requests followed the cores of its host](request-memory-ignores-container-limit.md)
+- [A reset socket crashed a replica or its check process](reset-socket-crashes-replica.md)
+- [A restart made a replica trust `continuous` again](restart-forgets-freeze.md)
+- [A restart during a clock outage revived expired credentials](restart-revives-expired-credential.md)
+- [After a restore, another spelling of a suspended user was accepted](restore-admits-spelling-of-activated-user.md)
+- [A restore deleted the archive by the backup's retention](restore-deletes-archive-by-old-retention.md)
+- [After a restore, a new hire inherited from a user that the backup lacked](restore-forgets-active-user.md)
+- [After a restore, a former user's certificate acted as the new user](restore-forgets-former-user.md)
+- [After a restore, a new SCIM group got the grants of a handed-over one](restore-gives-handed-over-group-to-new-group.md)
+- [A restore could end without an admin](restore-leaves-no-admin.md)
+- [After a restore, a person escaped an earlier suspension](restore-unlinks-earlier-suspension.md)
+- [After a restore, a person escaped an admin's suspension under a new name](restore-unlinks-suspension-from-person.md)
+- [A restored disk overrode the nodes that `node sync` had written](restored-disk-ignores-node-sync.md)
+- [A restored node widened an authority's scope again](restored-file-widens-scope.md)
+- [A restored node serves its status to a revoked certificate](restored-node-serves-status.md)
+- [A voter that resumed its Raft ID dropped the nodes that `node sync` had written](resumed-voter-ignores-node-sync.md)
+- [Retiring a root refused nobody if its intermediate was trusted too](retired-root-above-intermediate.md)
+- [A voter's retired key worked again after a data loss](retired-voter-key-after-data-loss.md)
+- [A retry at another release returned another count](retry-counts-differently-across-releases.md)
+- [The retry of a batch failed a successful revocation](retry-fails-successful-revocation.md)
+- [Open: a retry's report omits a grant that expired during a clock outage](retry-omits-grant-expired-in-outage.md)
+- [The retry of a removal changed after a purge](retry-report-changes-after-purge.md)
+- [Open: a retry returns the original outcome for only an hour](retry-window-is-one-hour.md)
+- [A reused name refuses backdated tokens for five minutes](reuse-refuses-backdated-token.md)
+- [A reused name read the former user's ended grants](reused-name-reads-former-grants.md)
+- [Revoking a certificate also refused another authority's](revocation-ignores-issuer.md)
+- [A revocation ran twice after a data loss](revocation-runs-twice-after-data-loss.md)
+- [A revocation during a clock outage was purged early](revocation-without-clock-is-purged-early.md)
+- [A revoke waited 9 s behind its own caller's checks](revoke-behind-own-checks.md)
+- [After a revoke, a long `--kill-delay` outlasted the expiry](revoke-extends-kill-delay.md)
+- [A revoked certificate spent its subject's memory, and wrote to the log](revoked-certificate-spends-resources.md)
+- [Revoked delegations kept another subject's wildcard shapes](revoked-delegations-keep-shapes.md)
+- [After a data loss, a revoked grant returned under another ID](revoked-grant-returns-under-another-id.md)
+- [A rotated peer key voided `saved_mark_beyond_restore`](rotated-key-voids-saved-mark.md)
+- [The first provisioning of a suspended person revoked access](scim-first-provisioning-counts-as-reuse.md)
+- [An invalid replacement discarded a removal of the same request](scim-invalid-replacement-discards-removal.md)
+- [A profile update lifted another provisioner's suspension](scim-lifts-other-provisioners-suspension.md)
+- [SCIM lifted another provisioner's suspension from before the upgrade](scim-lifts-suspension-from-format-3.md)
+- [A deactivation with the path `/active` reported success](scim-malformed-path-reports-success.md)
+- [A new hire inherited a leaver's roles and groups](scim-new-hire-inherits-access.md)
+- [SCIM answered Entra ID's reference query with 400](scim-refuses-reference-query.md)
+- [SCIM refused a second user with the same `externalId`](scim-refuses-shared-external-id.md)
+- [A rename suspended the last admin](scim-rename-suspends-last-admin.md)
+- [An earlier PUT of a group undid a removal](scim-replacement-undoes-removal.md)
+- [A SCIM request that waited at a stalled node undid a later offboarding](scim-request-at-stalled-node-undoes-offboarding.md)
+- [A returning user inherited another person's suspension](scim-returning-user-inherits-suspension.md)
+- [A reused entry gave an admin's suspension to the wrong person](scim-reused-entry-misplaces-suspension.md)
+- [GET and PUT made a time-limited membership permanent](scim-round-trip-makes-membership-permanent.md)
+- [GET and PUT ended memberships that GET did not show](scim-round-trip-removes-hidden-members.md)
+- [A user that was created again before its deletion escaped a suspension](scim-shared-external-id-escapes-suspension.md)
+- [A stalled SCIM request added a member that a later PUT omitted](scim-stalled-request-adds-omitted-member.md)
+- [A suspension after the deletion did not follow the user](scim-suspension-after-deletion.md)
+- [An earlier profile update undid a deactivation](scim-update-undoes-deactivation.md)
+- [The SDK trusted an expired or replaced server key](sdk-trusts-ended-server-key.md)
+- [An audit search listed the end of one membership several times](search-lists-membership-end-twice.md)
+- [A second version of an entry was applied](second-entry-escapes-comparison.md)
+- [Five machines from before the first boot founded an empty cluster](second-first-boot.md)
+- [A second login hid the first from logout](second-login-escapes-logout.md)
+- [After two replays, a renamed and deactivated user's token worked in another letter case](second-replay-admits-renamed-leaver.md)
+- [A second `replay-audit` ended grants that were issued after the first](second-replay-ends-later-grants.md)
+- [The replay of a longer export kept the shorter one's audit retention](second-replay-keeps-earlier-retention.md)
+- [Below format 4, a second replay repeated removals and ended later access](second-replay-repeats-unaudited-removals.md)
+- [After two replays, an import gave a revoked subject its rows](second-replay-skips-import-block.md)
+- [A second replay suspended a reinstated subject](second-replay-suspends-again.md)
+- [A person approved their own request in another letter case](self-approval-in-other-case.md)
+- [The end of a session restarted a PostgreSQL server that was process 1](session-end-restarts-postgresql.md)
+- [A session ends after the acknowledgement of its revoke (open)](session-ends-after-its-revoke.md)
+- [A stall near a takeover ended a valid session](session-ends-at-takeover.md)
+- [A session that started just before a takeover ended as `EXPIRED` if Explain was slow](session-expires-after-slow-explain.md)
+- [A session outlived a revoke by 2.3 s after earlier connection resets](session-extra-timeout-never-decays.md)
+- [A session ended although a scheduled grant started just before its expiry](session-misses-short-overlap.md)
+- [A session with a long grace period ran past a known expiry](session-outlives-known-expiry.md)
+- [A suspended user's own session ran for the grace period](session-outlives-own-suspension.md)
+- [The sessions' watches kept the replicas saturated after a fault](session-watches-saturate-replicas.md)
+- [A session without a standby ended late when its site's replicas were cut off](session-without-standby-ends-late.md)
+- [Two clients sent the same refresh token](shared-token-source-refreshes-twice.md)
+- [Checks failed at a shedding replica while another site was idle](shed-checks-stay-in-site.md)
+- [An admitted step or a past freeze shifted the step limits](shifted-step-limits.md)
+- [The replay of a shorter export undid a repeated rename](shorter-replay-undoes-rename.md)
+- [A graceful stop closed JSON connections without notice](shutdown-close-unannounced.md)
+- [A graceful stop reset a valid gRPC call](shutdown-exposes-replayed-reset.md)
+- [A withdrawn signing key had no end, and a restart lost the valid ones](signing-key-age.md)
+- [A signing key that was replaced under the same ID refused all new tokens](signing-key-replaced-under-same-id.md)
+- [A silent identity provider blocked calls and `Close`](silent-provider-blocks-calls.md)
+- [A broken link excluded healthy voters](site-link-excludes-healthy-voters.md)
+- [Checks waited for the hedge budget at the loss of their site](site-loss-delays-checks.md)
+- [A slow check ended a valid session early](slow-check-ends-session.md)
+- [One slow disk made every cold start time out](slow-disk-prevents-cold-start.md)
+- [One slow disk prevented every election](slow-disk-prevents-election.md)
+- [A slow first `Explain` denied a session 2 s before its expiry](slow-first-explain-advances-expiry.md)
+- [A killed replica took over 40 s to become ready](slow-restart-under-load.md)
+- [A slow voter beside a lost one prolongs the stall of writes (open)](slow-voter-prolongs-stall.md)
+- [A small step of all witnesses allowed expired grants](small-common-step.md)
+- [Repeated split votes left a connected majority without a leader for 20 s](split-votes-prolong-election.md)
+- [`PAMServiceName` in a `Match` block passed the SSH recipe's guard](ssh-match-block-skips-admission.md)
+- [A staged replacement made every command for its node fail](staged-node-fails-precondition.md)
+- [A replacement without a quorum was not committed](staged-replacement-not-committed.md)
+- [A replacement without a quorum was dropped if the running nodes had missed new keys](staged-replacement-of-unknown-keys.md)
+- [An old MANIFEST under a running replica yielded a stale backup](stale-image.md)
+- [A running replica answered from a table with earlier contents](stale-table-under-running-replica.md)
+- [A table with an earlier table's bytes gave a wrong allow](stale-table.md)
+- [A stall after a reboot counted as a freeze](stall-counts-as-freeze.md)
+- [Stalled calls, health probes and reflection still escaped the memory limits](stalled-calls-outlive-token.md)
+- [A stalled SCIM creation undid the deletion of its user](stalled-creation-undoes-deletion.md)
+- [`StartSession` discarded an `Explain` that arrived in time](start-discards-late-explain.md)
+- [Status did not say that a voter waited for its sync leases](status-omits-sync-lease-wait.md)
+- [A step needed two confirmations while a voter was down](step-needs-two-confirmations.md)
+- [The refusal of a step ended without an admin](step-refusal-ended.md)
+- [Stepped witnesses confirmed a drifting one](stepped-witnesses-confirm-drift.md)
+- [A review of reused subjects, operation IDs, sealing and early commits](storage-and-reuse-review.md)
+- [A guarded gRPC stream with a gap ended with OK](stream-gap-looks-complete.md)
+- [A person read the reason for their own offboarding](subject-reads-offboarding-reason.md)
+- [A subordinate authority escaped its scope by sending its own certificate](subordinate-authority-scope.md)
+- [Open: a suspension from before the upgrade stays exact](suspension-from-format3-is-exact.md)
+- [The retry of a SCIM user's suspension returned another report](suspension-retry-changes-report.md)
+- [With a site down, a change to `may-freeze` stops the cluster](sync-leases-start-with-three-voters.md)
+- [A takeover ended thousands of one client's sessions](takeover-ends-many-sessions.md)
+- [Leaving one of two teams ends requested access](team-move-ends-requested-access.md)
+- [A candidate led one term twice, and an acknowledged revoke was lost](term-led-twice.md)
+- [Three or more memory images serve their old state (open)](three-images-serve-old-state.md)
+- [Three witnesses agree on a wrong time (partly fixed)](three-wrong-witnesses.md)
+- [`UseTokenFile` discarded its token while the file was rewritten](token-file-rewrite-fails-calls.md)
+- [A group at the identity provider had the roles of a certificates' group](token-group-has-certificate-roles.md)
+- [A copied ID token stayed valid after the sign-out](token-outlives-logout.md)
+- [`UseTokenSource` sent an expired ID token](token-source-sends-expired-token.md)
+- [A user's other spelling escaped the rules of suspension and reuse](token-spelling-escapes-directory-rules.md)
+- [Behind Traefik, a paused replica cost every request 10 s](traefik-handshake-timeout.md)
+- [Any local process could query decisions through Traefik](traefik-internal-entry-point.md)
+- [Users got 404 while Traefik reloaded its configuration](traefik-reload-refuses-users.md)
+- [Audit trails omitted the end of access through a group](trail-omits-ends-through-groups.md)
+- [A replica without space for a second state fetched images without a pause](transfer-without-space.md)
+- [A gRPC stream that lost its access ended with OK](truncated-grpc-stream-looks-complete.md)
+- [Two reboots made all five voters follow a step](two-reboots-lose-baseline.md)
+- [After two restores, a new group got the grants of a renamed one](two-restores-give-new-group-old-grants.md)
+- [After two restores, a deleted user was active again, and a new hire inherited its role](two-restores-revive-deleted-user.md)
+- [After two restores, a member that SCIM had removed was allowed again](two-restores-revive-membership.md)
+- [Two stepped witnesses stop revokes while a voter is missing](two-steps-stop-revokes.md)
+- [The unary interceptor delivered a response after the revoke](unary-response-after-revoke.md)
+- [Three statements of an operator were never checked](unchecked-operator-statements.md)
+- [An uncommitted move of a cold start's founder stopped all five voters](uncommitted-move-of-founder.md)
+- [One batch of a group's administrator stalled all revocations](underweighted-batch-stalls-revocations.md)
+- [Eight observations under load without a proven cause](unexplained-load-observations.md)
+- [Unfinished gRPC checks on an event loop were charged to nobody](unfinished-loop-calls-uncharged.md)
+- [A returning replica could start an unneeded cold start](unneeded-cold-start.md)
+- [A CA file that could not be recorded kept its earlier scope](unrecordable-scope-never-applies.md)
+- [An unrelated group's deletion ended valid sessions](unrelated-change-ends-sessions.md)
+- [An upgraded node refused the retry of an executed write](upgraded-node-refuses-retry.md)
+- [`audit verify --complete` accepted an export without its start](verify-accepts-removed-start.md)
+- [A very fast voter ended credentials early on all five](very-fast-voter-expires-credentials.md)
+- [A void approval counted again](void-approval-counts-again.md)
+- [Three reboots admitted a step if the other two voters were late](wait-for-lost-baseline-times-out.md)
+- [A watch's cursor expired after 128 MiB of audit records](watch-cursor-expires-early.md)
+- [A watch ended when its first token expired](watch-ends-with-first-token.md)
+- [A watch could not start while a site was silent](watch-fails-with-silent-site.md)
+- [A watcher missed the expiry of a membership](watch-misses-membership-expiry.md)
+- [Watches took all streams of a connection](watches-exhaust-connection.md)
+- [The webhook kept retrying on a silent HTTP/2 connection](webhook-retries-on-dead-connection.md)
+- [Messages that timed out starved newer ones](webhook-timeouts-starve-new-messages.md)
+- [One faulty timebase disabled the step limits of all voters](wide-baseline-adopted.md)
+- [A check that waited for its lease got a needlessly wide interval](wide-interval-after-lease-gap.md)
+- [A restart directly after that of the witness lost the baseline](witness-restart-invalidates-saved-baseline.md)
+- [One young memory image undid a revoke](young-image-undoes-revoke.md)
