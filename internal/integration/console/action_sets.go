@@ -14,31 +14,31 @@ import (
 // changedIndexField holds the version of the set that the form showed.
 const changedIndexField = "changed_index"
 
-func (p *page) listActionSets() (list[*pb.ActionSet], error) {
+func (r recordReader) listActionSets() (list[*pb.ActionSet], error) {
 	return fetchList("", maxListCalls*maxListedCount, func(pageToken string, pageSize uint32) ([]*pb.ActionSet, string, error) {
-		response, err := p.groups.ListActionSets(p.request.Context(), &pb.ListActionSetsRequest{PageToken: pageToken, PageSize: pageSize})
+		response, err := r.groups.ListActionSets(r.request.Context(), &pb.ListActionSetsRequest{PageToken: pageToken, PageSize: pageSize})
 		return response.GetActionSets(), response.GetNextPageToken(), err
 	})
 }
 
 // getActionsBySet reads the action sets once. It returns nil unless it could read all.
-func (p *page) getActionsBySet() map[string][]string {
-	if !p.hasReadActionSets {
-		p.hasReadActionSets = true
-		if sets, err := p.listActionSets(); err == nil && sets.NextPageToken == "" {
-			p.actionsBySet = map[string][]string{}
+func (r recordReader) getActionsBySet() map[string][]string {
+	if !r.hasReadActionSets {
+		r.hasReadActionSets = true
+		if sets, err := r.listActionSets(); err == nil && sets.NextPageToken == "" {
+			r.actionsBySet = map[string][]string{}
 			for _, set := range sets.Items {
-				p.actionsBySet[set.GetName()] = set.GetActions()
+				r.actionsBySet[set.GetName()] = set.GetActions()
 			}
 		}
 	}
-	return p.actionsBySet
+	return r.actionsBySet
 }
 
 // ListDeletedSets returns those of names that are known to be deleted.
 func (p *page) ListDeletedSets(names []string) []string {
 	return slices.DeleteFunc(slices.Clone(names), func(name string) bool {
-		_, exists := p.getActionsBySet()[name]
+		_, exists := p.records.getActionsBySet()[name]
 		return exists || p.actionsBySet == nil
 	})
 }
@@ -47,22 +47,22 @@ func (p *page) ListDeletedSets(names []string) []string {
 func (p *page) allowsNothing(record timedRecord) bool {
 	g, isGrant := record.(*pb.Grant)
 	return isGrant && len(g.GetActions()) == len(g.GetLostActions()) && !slices.ContainsFunc(g.GetActionSets(), func(name string) bool {
-		return len(p.getActionsBySet()[name]) > 0 || p.actionsBySet == nil
+		return len(p.records.getActionsBySet()[name]) > 0 || p.actionsBySet == nil
 	})
 }
 
 func showActionSets(p *page) error {
-	sets, err := p.listActionSets()
+	sets, err := p.records.listActionSets()
 	return p.renderResult("action_sets", sets, err)
 }
 
 // findActionSet returns the set that the field "name" names.
-func (p *page) findActionSet() (*pb.ActionSet, error) {
-	sets, err := p.listActionSets()
+func (r recordReader) findActionSet() (*pb.ActionSet, error) {
+	sets, err := r.listActionSets()
 	if err != nil {
 		return nil, err
 	}
-	name := p.GetField("name")
+	name := r.GetField("name")
 	index := slices.IndexFunc(sets.Items, func(set *pb.ActionSet) bool { return set.GetName() == name })
 	if index < 0 {
 		return nil, apierror.New(apierror.NotFound, "action set %s does not exist", model.Quote(name))
@@ -84,7 +84,7 @@ func (p *page) newActionSetRequest(operationID string) *pb.ActionSetRequest {
 }
 
 func describeActionSetOutcome(p *page, result *pb.WriteResult) (notice, error) {
-	current, err := p.findActionSet()
+	current, err := p.records.findActionSet()
 	switch {
 	case err != nil && !isNotFound(err):
 		return notice{}, err
@@ -133,12 +133,12 @@ var actionSetUpdateForm = formHandler{
 }
 
 func describeActionSetUpdate(p *page) (*form, error) {
-	current, err := p.findActionSet()
+	current, err := p.records.findActionSet()
 	if err != nil && !p.request.Form.Has(changedIndexField) {
 		return nil, err
 	}
 	changedIndex := strconv.FormatUint(current.GetChangedIndex(), 10)
-	view := p.newConfirmation("Edit an action set", "The change applies at once. Delegations and running elevations "+
+	view := p.forms.newConfirmation("Edit an action set", "The change applies at once. Delegations and running elevations "+
 		"lose a removed action permanently, even if it is added again, and gain none.", "Save", "name")
 	view.Inputs = append([]input{newSetActionsInput(current.GetActions()), newHiddenInput(changedIndexField, changedIndex)}, view.Inputs...)
 	view.HasVersion = true
@@ -154,12 +154,12 @@ func describeActionSetUpdate(p *page) (*form, error) {
 		p.request.Form.Del("actions")
 		p.request.Form.Del(changedIndexField)
 	}
-	return view, p.addActionSetUsage(view, current.GetName())
+	return view, p.forms.addActionSetUsage(view, current.GetName())
 }
 
-func (p *page) addActionSetUsage(view *form, name string) error {
-	grants, grantsError := p.listGrants(&pb.ListGrantsRequest{ActionSet: name, IncludeDerived: true}, maxListedCount)
-	entitlements, entitlementsError := fetchMatches(p.newEntitlementFetcher(&pb.ListEntitlementsRequest{}),
+func (b formBuilder) addActionSetUsage(view *form, name string) error {
+	grants, grantsError := b.records.listGrants(&pb.ListGrantsRequest{ActionSet: name, IncludeDerived: true}, maxListedCount)
+	entitlements, entitlementsError := fetchMatches(b.records.newEntitlementFetcher(&pb.ListEntitlementsRequest{}),
 		func(e *pb.Entitlement) bool { return slices.Contains(e.GetActionSets(), name) })
 	if err := cmp.Or(grantsError, entitlementsError); err != nil {
 		return err

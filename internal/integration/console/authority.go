@@ -29,9 +29,9 @@ func (p *page) GetAuthority() *authority {
 }
 
 // listRoles returns the bindings of subject, or all if subject is empty.
-func (p *page) listRoles(subject string) ([]*pb.RoleBinding, error) {
+func (r recordReader) listRoles(subject string) ([]*pb.RoleBinding, error) {
 	return fetchWholeList(func(pageToken string, pageSize uint32) ([]*pb.RoleBinding, string, error) {
-		response, err := p.admin.ListRoles(p.request.Context(), &pb.ListRolesRequest{Subject: subject, PageToken: pageToken, PageSize: pageSize})
+		response, err := r.admin.ListRoles(r.request.Context(), &pb.ListRolesRequest{Subject: subject, PageToken: pageToken, PageSize: pageSize})
 		return response.GetBindings(), response.GetNextPageToken(), err
 	})
 }
@@ -41,7 +41,7 @@ func (p *page) listIssuerScopes() (scopes []model.Pattern) {
 	if !p.authority.IsAuditor {
 		return []model.Pattern{model.NewPattern(model.AllResources)}
 	}
-	roles, _ := p.listRoles("")
+	roles, _ := p.records.listRoles("")
 	for _, role := range roles {
 		if role.GetRole() == "issuer" && (role.GetSubject() == p.Caller.GetSubject() || slices.Contains(p.Caller.GetGroups(), role.GetGroup())) {
 			for _, scope := range role.GetScopes() {
@@ -87,13 +87,13 @@ func (p *page) CanOpenGroup(group string) bool {
 	if p.isReadableByGroup == nil {
 		p.isReadableByGroup = map[string]bool{}
 		// One read answers for all of the caller's own groups. After a failure, each group is probed.
-		own, _ := fetchList("", maxListedCount, p.newMembershipFetcher(&pb.ListMembershipsRequest{IncludeInherited: true}))
+		own, _ := fetchList("", maxListedCount, p.records.newMembershipFetcher(&pb.ListMembershipsRequest{IncludeInherited: true}))
 		for _, m := range own.Items {
 			p.isReadableByGroup[m.GetGroup()] = true
 		}
 	}
 	if _, isKnown := p.isReadableByGroup[group]; !isKnown {
-		_, err := p.findGroup(group)
+		_, err := p.records.findGroup(group)
 		p.isReadableByGroup[group] = err == nil
 	}
 	return p.isReadableByGroup[group]

@@ -46,7 +46,7 @@ func matchesAny[T any](T) bool { return true }
 func isDelegable(g *pb.Grant) bool { return g.GetDelegationDepth() > 0 }
 
 func (s *cascadeSearch) listParentMemberships(group string) []*pb.Membership {
-	return readItems(s, s.page.newMembershipFetcher(&pb.ListMembershipsRequest{MemberGroup: group}), matchesAny)
+	return readItems(s, s.page.records.newMembershipFetcher(&pb.ListMembershipsRequest{MemberGroup: group}), matchesAny)
 }
 
 // dependsOnEnding reports whether g is not yet counted, and ends with its parent or with a membership on its path.
@@ -75,13 +75,13 @@ func (s *cascadeSearch) countDelegations(ownGrants []*pb.Grant) {
 	}
 	queue := slices.Clone(ownGrants)
 	for _, group := range s.ancestorGroups {
-		queue = append(queue, readItems(s, s.page.newGrantFetcher(&pb.ListGrantsRequest{Group: group}), isDelegable)...)
+		queue = append(queue, readItems(s, s.page.records.newGrantFetcher(&pb.ListGrantsRequest{Group: group}), isDelegable)...)
 	}
 	for ; len(queue) > 0; queue = queue[1:] {
 		if !isDelegable(queue[0]) {
 			continue
 		}
-		fetchChildren := s.page.newGrantFetcher(&pb.ListGrantsRequest{ParentGrantId: queue[0].GetGrantId()})
+		fetchChildren := s.page.records.newGrantFetcher(&pb.ListGrantsRequest{ParentGrantId: queue[0].GetGrantId()})
 		for _, child := range readItems(s, fetchChildren, s.dependsOnEnding) {
 			s.isEnding[child.GetGrantId()] = true
 			s.delegationCount++
@@ -95,8 +95,9 @@ func (s *cascadeSearch) countElevations(group string) {
 	mayDepend := func(r *pb.AccessRequest) bool {
 		return r.GetState() == pb.AccessRequest_ACTIVE && (r.GetStoredGroup() == group || slices.Contains(s.ancestorGroups, r.GetStoredGroup()))
 	}
-	for _, request := range readItems(s, s.page.newRequestFetcher(&pb.ListRequestsRequest{Scope: pb.ListRequestsRequest_ALL}), mayDepend) {
-		fetchGrants := s.page.newGrantFetcher(&pb.ListGrantsRequest{Subject: request.GetRequester(), Resource: request.GetResource()})
+	fetchRequests := s.page.records.newRequestFetcher(&pb.ListRequestsRequest{Scope: pb.ListRequestsRequest_ALL})
+	for _, request := range readItems(s, fetchRequests, mayDepend) {
+		fetchGrants := s.page.records.newGrantFetcher(&pb.ListGrantsRequest{Subject: request.GetRequester(), Resource: request.GetResource()})
 		isEndingGrant := func(g *pb.Grant) bool { return g.GetGrantId() == request.GetGrantId() && s.dependsOnEnding(g) }
 		// The request lists a replaceable path, and its grant a fixed one.
 		path := request.GetMembershipIds()
@@ -115,12 +116,12 @@ func (s *cascadeSearch) formatCount(count int, noun string) string {
 }
 
 // addEndingCounts counts all that ends with the accessRecords of either a subject or a group.
-func (p *page) addEndingCounts(view *form, subject, group string) error {
-	current, err := p.fetchAccessRecords(subject, group)
+func (b formBuilder) addEndingCounts(view *form, subject, group string) error {
+	current, err := b.records.fetchAccessRecords(subject, group)
 	if err != nil {
 		return err
 	}
-	search := &cascadeSearch{page: p, isEnding: map[string]bool{}}
+	search := &cascadeSearch{page: b.page, isEnding: map[string]bool{}}
 	var counts []string
 	if group != "" {
 		search.addMemberships(search.listParentMemberships(group))
@@ -141,15 +142,15 @@ func (p *page) addEndingCounts(view *form, subject, group string) error {
 
 // addSubjectConsequences says what ends with the grants of the subject in the URL, and what does not.
 // roleEffect is a sentence about its roles.
-func (p *page) addSubjectConsequences(view *form, roleEffect string) error {
-	subject := p.GetField("subject")
+func (b formBuilder) addSubjectConsequences(view *form, roleEffect string) error {
+	subject := b.GetField("subject")
 	view.Notes = []note{
 		{"The root grants that it issued and the access that it approved remain.", "List them", formatURL("grants", "issuer", subject)},
 		{"The members that it added to groups remain.", "List them", formatURL("subject", "subject", subject) + "#issued"},
 		{Text: "Its roles and its administration of groups remain. " + roleEffect},
 	}
-	countError := cmp.Or(p.addEndingCounts(view, subject, ""), p.addAssignmentNote(view))
-	groups, err := p.listAdministeredGroups(subject)
+	countError := cmp.Or(b.addEndingCounts(view, subject, ""), b.addAssignmentNote(view))
+	groups, err := b.records.listAdministeredGroups(subject)
 	if len(groups.Items) > 0 {
 		names := formatExamples(groups.Items, func(g *pb.Group) string { return escapeInvisible(g.GetName()) })
 		view.Notes = append(view.Notes, note{Text: fmt.Sprintf("It administers %s: %s.", groups.FormatCount("group"), names)})
@@ -161,11 +162,11 @@ func (p *page) addSubjectConsequences(view *form, roleEffect string) error {
 }
 
 // addDependentEntitlements says what the deletion of group does to the entitlements that name it.
-func (p *page) addDependentEntitlements(view *form, group string) error {
-	entitlements, err := fetchMatches(p.newEntitlementFetcher(&pb.ListEntitlementsRequest{}),
+func (b formBuilder) addDependentEntitlements(view *form, group string) error {
+	entitlements, err := fetchMatches(b.records.newEntitlementFetcher(&pb.ListEntitlementsRequest{}),
 		func(e *pb.Entitlement) bool { return slices.Contains(listStoredGroups(e), group) })
 	for _, e := range entitlements.Items {
-		deletedGroups := append(p.ListDeletedGroups(e), group)
+		deletedGroups := append(b.ListDeletedGroups(e), group)
 		isRemaining := func(name string) bool { return !slices.Contains(deletedGroups, name) }
 		hasEnough := func(principals *pb.Principals, minCount int) bool {
 			return len(principals.GetSubjects()) >= minCount || len(principals.GetGroups()) > 0 ||
@@ -179,7 +180,7 @@ func (p *page) addDependentEntitlements(view *form, group string) error {
 		}
 		view.Notes = append(view.Notes, note{
 			Text:      "The entitlement " + e.GetName() + " names this group. " + effect,
-			LinkLabel: "Edit it", LinkURL: formatURL("entitlements/edit", "entitlement", e.GetName(), nextField, p.GetRetryURL()),
+			LinkLabel: "Edit it", LinkURL: formatURL("entitlements/edit", "entitlement", e.GetName(), nextField, b.GetRetryURL()),
 		})
 	}
 	return err

@@ -165,7 +165,8 @@ type pageHandler func(*page) error
 func (c *console) requireSession(handler pageHandler) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
 		_, isDev := c.signIn.(*devSignIn)
-		p := &page{writer: writer, request: request, noticeCookie: cookie{name: "grantd-notice", isPlainHTTP: isDev}}
+		p := newPage(writer, request)
+		p.noticeCookie = cookie{name: "grantd-notice", isPlainHTTP: isDev}
 		err := c.openSession(p)
 		if author := request.URL.Query().Get(authorField); err == nil && author != "" && author != p.GetAuthorHash() {
 			p.redirectWithNotice(Path, notice{"The unsent form was another person's, so it was discarded.", true})
@@ -217,7 +218,7 @@ func (c *console) showSignIn(writer http.ResponseWriter, request *http.Request, 
 		Next, Cause   string
 		HasUnsentForm bool
 	}{signInChoices: c.signIn.describeChoices(request), Next: Path}
-	p := &page{writer: writer, request: request}
+	p := newPage(writer, request)
 	if !strings.HasPrefix(request.URL.Path, Path+"sign-") {
 		view.Next = sanitizeNext(p.GetRetryURL())
 		view.HasUnsentForm = request.Method == http.MethodPost && view.Next != Path

@@ -148,7 +148,8 @@ func TestExplanationNamesAGrantThatExpiredYesterday(t *testing.T) {
 		newMatch(pb.Change_GRANT_RENEWED, "g1", "read", 24*time.Hour), newMatch(pb.Change_GRANT_CREATED, "g1", "read", 48*time.Hour),
 	}, model.Query{Subject: "alice", Action: "read", Resource: "db/orders"}, now, nil)
 	response := httptest.NewRecorder()
-	p := &page{writer: response, request: httptest.NewRequest(http.MethodGet, Path, nil), Caller: &wire.Caller{}}
+	p := newPage(response, httptest.NewRequest(http.MethodGet, Path, nil))
+	p.Caller = &wire.Caller{}
 	p.renderTemplate(http.StatusOK, "explain", view)
 	if body := response.Body.String(); len(view.PastGrants) != 1 || !strings.Contains(body, "expired at 2027-01-07 12:00:00 UTC") {
 		t.Errorf("got %d past grants and:\n%s", len(view.PastGrants), body)

@@ -50,17 +50,17 @@ func includesPath(source bundle, word string) bool {
 		})
 }
 
-func (p *page) newEntitlementFetcher(filter *pb.ListEntitlementsRequest) pageFetcher[*pb.Entitlement] {
+func (r recordReader) newEntitlementFetcher(filter *pb.ListEntitlementsRequest) pageFetcher[*pb.Entitlement] {
 	return func(pageToken string, pageSize uint32) ([]*pb.Entitlement, string, error) {
 		filter.PageToken, filter.PageSize = pageToken, pageSize
-		response, err := p.elevation.ListEntitlements(p.request.Context(), filter)
-		maps.Copy(p.refusalsByEntitlement, response.GetRefusals())
+		response, err := r.elevation.ListEntitlements(r.request.Context(), filter)
+		maps.Copy(r.refusalsByEntitlement, response.GetRefusals())
 		return response.GetEntitlements(), response.GetNextPageToken(), err
 	}
 }
 
-func (p *page) searchEntitlements(scope pb.ListEntitlementsRequest_Scope) (list[*pb.Entitlement], error) {
-	return searchList(p, p.newEntitlementFetcher(&pb.ListEntitlementsRequest{Scope: scope}),
+func (r recordReader) searchEntitlements(scope pb.ListEntitlementsRequest_Scope) (list[*pb.Entitlement], error) {
+	return searchList(r.page, r.newEntitlementFetcher(&pb.ListEntitlementsRequest{Scope: scope}),
 		func(e *pb.Entitlement) []string { return append(listBundleTexts(e), e.GetName(), e.GetDescription()) })
 }
 
@@ -74,7 +74,7 @@ func listStoredGroups(e *pb.Entitlement) []string {
 func (p *page) ListDeletedGroups(e *pb.Entitlement) []string {
 	return slices.DeleteFunc(listStoredGroups(e), func(group string) bool {
 		if _, isKnown := p.isDeletedByGroup[group]; !isKnown {
-			_, err := p.findGroup(group)
+			_, err := p.records.findGroup(group)
 			p.isDeletedByGroup[group] = isNotFound(err)
 		}
 		return !p.isDeletedByGroup[group]
@@ -82,15 +82,15 @@ func (p *page) ListDeletedGroups(e *pb.Entitlement) []string {
 }
 
 // findEntitlement takes an entitlement's name or ID.
-func (p *page) findEntitlement(name string, scope pb.ListEntitlementsRequest_Scope) (*pb.Entitlement, error) {
-	response, err := p.elevation.ListEntitlements(p.request.Context(), &pb.ListEntitlementsRequest{Scope: scope, Entitlement: name})
+func (r recordReader) findEntitlement(name string, scope pb.ListEntitlementsRequest_Scope) (*pb.Entitlement, error) {
+	response, err := r.elevation.ListEntitlements(r.request.Context(), &pb.ListEntitlementsRequest{Scope: scope, Entitlement: name})
 	if err != nil {
 		return nil, err
 	}
 	if name == "" || len(response.GetEntitlements()) != 1 {
 		return nil, apierror.New(apierror.NotFound, "entitlement %s does not exist, or is not available to you", model.Quote(name))
 	}
-	maps.Copy(p.refusalsByEntitlement, response.GetRefusals())
+	maps.Copy(r.refusalsByEntitlement, response.GetRefusals())
 	return response.GetEntitlements()[0], nil
 }
 
@@ -103,14 +103,14 @@ func (p *page) DescribeRefusal(e *pb.Entitlement) string {
 }
 
 func showEntitlements(p *page) error {
-	entitlements, err := p.searchEntitlements(pb.ListEntitlementsRequest_SCOPE_UNSPECIFIED)
+	entitlements, err := p.records.searchEntitlements(pb.ListEntitlementsRequest_SCOPE_UNSPECIFIED)
 	return p.renderResult("entitlements", entitlements, err)
 }
 
 // newEntitlementOutcome reports summary if the entitlement is still as the write left it.
 func newEntitlementOutcome(summary string) func(*page, *pb.WriteResult) (notice, error) {
 	return func(p *page, result *pb.WriteResult) (notice, error) {
-		current, err := p.findEntitlement(result.GetEntitlement().GetEntitlementId(), pb.ListEntitlementsRequest_SCOPE_UNSPECIFIED)
+		current, err := p.records.findEntitlement(result.GetEntitlement().GetEntitlementId(), pb.ListEntitlementsRequest_SCOPE_UNSPECIFIED)
 		switch {
 		case isNotFound(err):
 			return notice{}, newUndoneError("the entitlement has been revoked since.")
@@ -157,7 +157,7 @@ var entitlementUpdateForm = formHandler{
 	findDoubts:      findEntitlementDoubts,
 	describeOutcome: newEntitlementOutcome("Entitlement updated. Running access is unchanged, except that of removed requesters."),
 	describeForm: func(p *page) (*form, error) {
-		current, err := p.findEntitlement(p.GetField("entitlement"), pb.ListEntitlementsRequest_SCOPE_UNSPECIFIED)
+		current, err := p.records.findEntitlement(p.GetField("entitlement"), pb.ListEntitlementsRequest_SCOPE_UNSPECIFIED)
 		if err != nil && !p.request.Form.Has("revision") {
 			return nil, err
 		}
@@ -170,7 +170,7 @@ var entitlementUpdateForm = formHandler{
 		inputs := listEntitlementInputs(current)
 		var notes []note
 		if current != nil {
-			notes = p.mergeEdit("revision", fmt.Sprint(current.GetRevision()), inputs)
+			notes = p.forms.mergeEdit("revision", fmt.Sprint(current.GetRevision()), inputs)
 			if id := p.GetField("entitlement_id"); id != "" && id != current.GetEntitlementId() {
 				notes = append(notes, note{
 					Text:      "The entitlement was revoked, and another now has its name.",
@@ -214,13 +214,13 @@ var entitlementUpdateForm = formHandler{
 var entitlementRevocationForm = formHandler{
 	isRemoval: true, summary: "Entitlement revoked.",
 	describeForm: func(p *page) (*form, error) {
-		current, err := p.findEntitlement(p.GetField("entitlement"), pb.ListEntitlementsRequest_SCOPE_UNSPECIFIED)
+		current, err := p.records.findEntitlement(p.GetField("entitlement"), pb.ListEntitlementsRequest_SCOPE_UNSPECIFIED)
 		if current != nil {
 			p.request.Form.Del("entitlement_id") // The write must be for the entitlement that the page shows.
 		}
 		return &form{
 			Title: "Revoke this entitlement?", Description: "Its pending requests and all running access end too. This cannot be undone.",
-			Facts: p.listFacts("entitlement", "entitlement_id"), Entitlement: current, SubmitLabel: "Revoke",
+			Facts: p.forms.listFacts("entitlement", "entitlement_id"), Entitlement: current, SubmitLabel: "Revoke",
 			Inputs: []input{newHiddenInput("entitlement", ""), newHiddenInput("entitlement_id", current.GetEntitlementId()), reasonInput},
 		}, err
 	},

@@ -54,7 +54,7 @@ func showExplanation(p *page) error {
 	}
 	view := &explanationView{ExplainResponse: response}
 	if !response.GetDecision().GetAllowed() {
-		suspended, err := p.listSuspendedSubjects()
+		suspended, err := p.records.listSuspendedSubjects()
 		view.IsSuspended, view.IsIncomplete = slices.Contains(suspended, query.Subject), err != nil
 	}
 	if response.GetDecision().GetReason() == pb.Reason_NO_GRANT && cmp.Or(p.addSuggestions(view, query), p.addPastGrants(view, query)) != nil {
@@ -97,7 +97,7 @@ func (p *page) addSuggestions(view *explanationView, query model.Query) error {
 		addSuggestion(action, known, model.Query{Subject: subject, Action: known, Resource: resource})
 	}
 	listAccesses := func(noun, subject, resource string) ([]*pb.Access, error) {
-		accesses, err := fetchList("", maxListCalls*maxListedCount, p.newAccessFetcher(subject, action, resource))
+		accesses, err := fetchList("", maxListCalls*maxListedCount, p.records.newAccessFetcher(subject, action, resource))
 		if accesses.NextPageToken != "" {
 			view.TypoSearchLimits = append(view.TypoSearchLimits, formatCount(len(accesses.Items), noun))
 		}
@@ -120,14 +120,14 @@ func (p *page) addSuggestions(view *explanationView, query model.Query) error {
 
 // addPastGrants searches the audit log, because the state retains an ended grant for only an hour.
 func (p *page) addPastGrants(view *explanationView, query model.Query) error {
-	current, err := p.fetchAccessRecords(query.Subject, "")
+	current, err := p.records.fetchAccessRecords(query.Subject, "")
 	if err != nil {
 		return err
 	}
 	view.HasNoAccessRecords = len(current.Grants.Items)+len(current.Memberships.Items) == 0
 	search := &auditSearch{page: p, query: &pb.QueryAuditRequest{Subject: query.Subject, Resource: query.Resource}}
 	matches, err := fetchList("", maxListedCount, search.fetchPage)
-	view.PastGrants = selectPastGrants(matches.Items, query, p.Now, p.getActionsBySet())
+	view.PastGrants = selectPastGrants(matches.Items, query, p.Now, p.records.getActionsBySet())
 	view.IsIncomplete = view.IsIncomplete || len(view.PastGrants) == 0 && (matches.NextPageToken != "" || len(search.gaps) > 0)
 	return err
 }

@@ -97,17 +97,17 @@ func newHiddenInput(name, value string) input {
 }
 
 // newConfirmation returns a form that shows and submits the fields of the URL with the given names, and asks for a reason.
-func (p *page) newConfirmation(title, description, submitLabel string, names ...string) *form {
-	view := &form{Title: title, Description: description, SubmitLabel: submitLabel, Facts: p.listFacts(names...), Inputs: []input{reasonInput}}
+func (b formBuilder) newConfirmation(title, description, submitLabel string, names ...string) *form {
+	view := &form{Title: title, Description: description, SubmitLabel: submitLabel, Facts: b.listFacts(names...), Inputs: []input{reasonInput}}
 	for _, name := range names {
 		view.Inputs = append(view.Inputs, newHiddenInput(name, ""))
 	}
 	return view
 }
 
-func (p *page) listFacts(names ...string) (facts []fact) {
+func (b formBuilder) listFacts(names ...string) (facts []fact) {
 	for _, name := range names {
-		if value := p.GetField(name); value != "" {
+		if value := b.GetField(name); value != "" {
 			facts = append(facts, fact{capitalizeText(formatLabel(name)), value})
 		}
 	}

@@ -10,16 +10,16 @@ import (
 // maxTreeSize bounds the grants of one tree, and so the reads that draw it.
 const maxTreeSize = 200
 
-func (p *page) newGrantFetcher(filter *pb.ListGrantsRequest) pageFetcher[*pb.Grant] {
+func (r recordReader) newGrantFetcher(filter *pb.ListGrantsRequest) pageFetcher[*pb.Grant] {
 	return func(pageToken string, pageSize uint32) ([]*pb.Grant, string, error) {
 		filter.PageToken, filter.PageSize = pageToken, pageSize
-		response, err := p.permissions.ListGrants(p.request.Context(), filter)
+		response, err := r.permissions.ListGrants(r.request.Context(), filter)
 		return response.GetGrants(), response.GetNextPageToken(), err
 	}
 }
 
-func (p *page) listGrants(filter *pb.ListGrantsRequest, count int) (list[*pb.Grant], error) {
-	return fetchList("", count, p.newGrantFetcher(filter))
+func (r recordReader) listGrants(filter *pb.ListGrantsRequest, count int) (list[*pb.Grant], error) {
+	return fetchList("", count, r.newGrantFetcher(filter))
 }
 
 // showGrants finds the grants that cover a path, or those that were issued on a pattern.
@@ -39,24 +39,24 @@ func showGrants(p *page) error {
 	} else {
 		filter.Resource = resource
 	}
-	grants, err := fetchTable(p, p.newGrantFetcher(filter))
+	grants, err := fetchTable(p, p.records.newGrantFetcher(filter))
 	if err == nil && filter.IncludeInherited {
-		err = p.limitInheritedGrants(grants.Items, filter.Subject, filter.Group)
+		err = p.records.limitInheritedGrants(grants.Items, filter.Subject, filter.Group)
 	}
 	return p.renderResult("grants", grants, err)
 }
 
 // newAccessFetcher lists the grants that allow subject within the pattern resource, or without
 // a subject those that allow anyone on the path resource. An empty action matches all.
-func (p *page) newAccessFetcher(subject, action, resource string) pageFetcher[*pb.Access] {
+func (r recordReader) newAccessFetcher(subject, action, resource string) pageFetcher[*pb.Access] {
 	return func(pageToken string, pageSize uint32) ([]*pb.Access, string, error) {
 		if subject != "" {
-			response, err := p.permissions.ListResources(p.request.Context(), &pb.ListResourcesRequest{
+			response, err := r.permissions.ListResources(r.request.Context(), &pb.ListResourcesRequest{
 				Subject: subject, Action: action, Within: resource, AllGrants: true, PageToken: pageToken, PageSize: pageSize,
 			})
 			return response.GetResources(), response.GetNextPageToken(), err
 		}
-		response, err := p.permissions.ListSubjects(p.request.Context(),
+		response, err := r.permissions.ListSubjects(r.request.Context(),
 			&pb.ListSubjectsRequest{Action: action, Resource: resource, AllGrants: true, PageToken: pageToken, PageSize: pageSize})
 		return response.GetSubjects(), response.GetNextPageToken(), err
 	}
@@ -73,7 +73,7 @@ func showLookup(p *page) error {
 	if subject == "" && (resource == "" || !p.GetAuthority().IsAuditor) {
 		subject = p.Caller.GetSubject()
 	}
-	accesses, err := fetchTable(p, p.newAccessFetcher(subject, action, resource))
+	accesses, err := fetchTable(p, p.records.newAccessFetcher(subject, action, resource))
 	return p.renderResult("lookup", accesses, err)
 }
 
@@ -89,8 +89,8 @@ type treeNode struct {
 }
 
 // fetchSubtree returns the grant in the URL, followed by its descendants in breadth-first order.
-func (p *page) fetchSubtree(includeInactive bool) ([]*treeNode, error) {
-	response, err := p.permissions.GetGrant(p.request.Context(), &pb.GetGrantRequest{GrantId: p.request.PathValue("id")})
+func (r recordReader) fetchSubtree(includeInactive bool) ([]*treeNode, error) {
+	response, err := r.permissions.GetGrant(r.request.Context(), &pb.GetGrantRequest{GrantId: r.request.PathValue("id")})
 	if err != nil {
 		return nil, err
 	}
@@ -105,7 +105,7 @@ func (p *page) fetchSubtree(includeInactive bool) ([]*treeNode, error) {
 			continue
 		}
 		filter := &pb.ListGrantsRequest{ParentGrantId: node.Grant.GetGrantId(), IncludeInactive: includeInactive}
-		children, err := p.listGrants(filter, maxTreeSize-len(nodes))
+		children, err := r.listGrants(filter, maxTreeSize-len(nodes))
 		if err != nil {
 			return nil, err
 		}
@@ -119,7 +119,7 @@ func (p *page) fetchSubtree(includeInactive bool) ([]*treeNode, error) {
 
 // showTree draws a grant below the ancestors that the caller may see, and above its descendants.
 func showTree(p *page) error {
-	nodes, err := p.fetchSubtree(true)
+	nodes, err := p.records.fetchSubtree(true)
 	if err != nil {
 		return err
 	}
@@ -139,8 +139,8 @@ func showTree(p *page) error {
 var revocationForm = formHandler{
 	isRemoval: true, summary: "Grant revoked.",
 	describeForm: func(p *page) (*form, error) {
-		view := p.newConfirmation("Revoke this grant?", "This cannot be undone.", "Revoke")
-		nodes, err := p.fetchSubtree(false)
+		view := p.forms.newConfirmation("Revoke this grant?", "This cannot be undone.", "Revoke")
+		nodes, err := p.records.fetchSubtree(false)
 		if err != nil {
 			view.Facts = []fact{{"Grant", p.request.PathValue("id")}}
 			return view, err
@@ -148,7 +148,7 @@ var revocationForm = formHandler{
 		grantCount := len(nodes)
 		if requestID := nodes[0].Grant.GetRequestId(); requestID != "" {
 			view.Description = "All grants of its request end together. This cannot be undone."
-			request, _ := p.getRequest(requestID) // An issuer may see the grant but not its request.
+			request, _ := p.records.getRequest(requestID) // An issuer may see the grant but not its request.
 			grantCount += len(request.GetAdditionalResources())
 		}
 		if slices.ContainsFunc(nodes, func(node *treeNode) bool { return node.IsTruncated }) {

@@ -12,32 +12,32 @@ import (
 
 const includeInheritedField = "include_inherited"
 
-func (p *page) newMembershipFetcher(filter *pb.ListMembershipsRequest) pageFetcher[*pb.Membership] {
+func (r recordReader) newMembershipFetcher(filter *pb.ListMembershipsRequest) pageFetcher[*pb.Membership] {
 	return func(pageToken string, pageSize uint32) ([]*pb.Membership, string, error) {
 		filter.PageToken, filter.PageSize = pageToken, pageSize
-		response, err := p.groups.ListMemberships(p.request.Context(), filter)
+		response, err := r.groups.ListMemberships(r.request.Context(), filter)
 		return response.GetMemberships(), response.GetNextPageToken(), err
 	}
 }
 
-func (p *page) newGroupFetcher(filter *pb.ListGroupsRequest) pageFetcher[*pb.Group] {
+func (r recordReader) newGroupFetcher(filter *pb.ListGroupsRequest) pageFetcher[*pb.Group] {
 	return func(pageToken string, pageSize uint32) ([]*pb.Group, string, error) {
 		filter.PageToken, filter.PageSize = pageToken, pageSize
-		response, err := p.groups.ListGroups(p.request.Context(), filter)
+		response, err := r.groups.ListGroups(r.request.Context(), filter)
 		return response.GetGroups(), response.GetNextPageToken(), err
 	}
 }
 
-func (p *page) listAdministeredGroups(subject string) (list[*pb.Group], error) {
-	groups, err := fetchList("", maxListedCount, p.newGroupFetcher(&pb.ListGroupsRequest{Administrator: subject}))
-	return groups, p.tolerateLimit("administered groups", err)
+func (r recordReader) listAdministeredGroups(subject string) (list[*pb.Group], error) {
+	groups, err := fetchList("", maxListedCount, r.newGroupFetcher(&pb.ListGroupsRequest{Administrator: subject}))
+	return groups, r.tolerateLimit("administered groups", err)
 }
 
 // listNestings returns the memberships of groups that lead upward from either a subject or a group.
-func (p *page) listNestings(subject, group string) (list[*pb.Membership], error) {
+func (r recordReader) listNestings(subject, group string) (list[*pb.Membership], error) {
 	filter := &pb.ListMembershipsRequest{Subject: subject, MemberGroup: group, IncludeInherited: true}
-	nestings, err := fetchMatches(p.newMembershipFetcher(filter), func(m *pb.Membership) bool { return m.GetMemberGroup() != "" })
-	return nestings, p.tolerateLimit("parent groups", err)
+	nestings, err := fetchMatches(r.newMembershipFetcher(filter), func(m *pb.Membership) bool { return m.GetMemberGroup() != "" })
+	return nestings, r.tolerateLimit("parent groups", err)
 }
 
 // showGroups lists to a caller without a role the groups that it administers.
@@ -47,14 +47,18 @@ func showGroups(p *page) error {
 	if !seesAll {
 		filter.Administrator = p.Caller.GetSubject()
 	}
-	groups, groupsError := searchList(p, p.newGroupFetcher(filter),
+	groups, groupsError := searchList(p, p.records.newGroupFetcher(filter),
 		func(group *pb.Group) []string { return []string{group.GetName(), group.GetDescription()} })
-	memberships, err := fetchList("", maxListedCount, p.newMembershipFetcher(&pb.ListMembershipsRequest{Subject: p.Caller.GetSubject()}))
+	memberships, err := fetchList(
+		"",
+		maxListedCount,
+		p.records.newMembershipFetcher(&pb.ListMembershipsRequest{Subject: p.Caller.GetSubject()}),
+	)
 	return p.renderResult("groups", map[string]any{"Groups": groups, "SeesAll": seesAll, "Memberships": memberships}, cmp.Or(groupsError, err))
 }
 
-func (p *page) findGroup(name string) (*pb.Group, error) {
-	response, err := p.groups.ListGroups(p.request.Context(), &pb.ListGroupsRequest{Group: name})
+func (r recordReader) findGroup(name string) (*pb.Group, error) {
+	response, err := r.groups.ListGroups(r.request.Context(), &pb.ListGroupsRequest{Group: name})
 	if err != nil {
 		return nil, err
 	}
@@ -76,7 +80,7 @@ type groupView struct {
 
 func showGroup(p *page) error {
 	view := &groupView{Name: p.GetField("group")}
-	group, groupError := p.findGroup(view.Name)
+	group, groupError := p.records.findGroup(view.Name)
 	if groupError != nil && (!isDenied(groupError) || view.Name == "") {
 		return groupError
 	}
@@ -88,7 +92,7 @@ func showGroup(p *page) error {
 	if group != nil {
 		view.Group = group
 		members, membersError := fetchTable(p,
-			p.newMembershipFetcher(&pb.ListMembershipsRequest{Group: view.Name, MemberContains: p.getTrimmedField("search")}))
+			p.records.newMembershipFetcher(&pb.ListMembershipsRequest{Group: view.Name, MemberContains: p.getTrimmedField("search")}))
 		if !isDenied(membersError) {
 			view.Members, err = &members, membersError
 		}
@@ -97,12 +101,12 @@ func showGroup(p *page) error {
 }
 
 func (p *page) addInheritance(view *groupView) (err error) {
-	if view.Nestings, err = p.listNestings("", view.Name); err != nil {
+	if view.Nestings, err = p.records.listNestings("", view.Name); err != nil {
 		return err
 	}
-	grants, err := p.listGrants(&pb.ListGrantsRequest{Group: view.Name, IncludeInherited: true}, pageSize)
+	grants, err := p.records.listGrants(&pb.ListGrantsRequest{Group: view.Name, IncludeInherited: true}, pageSize)
 	if err == nil {
-		view.Grants, err = &grants, p.limitInheritedGrants(grants.Items, "", view.Name)
+		view.Grants, err = &grants, p.records.limitInheritedGrants(grants.Items, "", view.Name)
 	}
 	return p.tolerateLimit("grants", err)
 }
@@ -110,7 +114,7 @@ func (p *page) addInheritance(view *groupView) (err error) {
 var groupCreationForm = formHandler{
 	describeOutcome: func(p *page, _ *pb.WriteResult) (notice, error) {
 		name, _ := unquoteName(p.GetField("group"))
-		_, err := p.findGroup(name)
+		_, err := p.records.findGroup(name)
 		if isNotFound(err) {
 			err = newUndoneError("the group has been deleted since.")
 		}
@@ -137,12 +141,12 @@ var groupCreationForm = formHandler{
 var groupDeletionForm = formHandler{
 	isRemoval: true, summary: "Group deleted.",
 	describeForm: func(p *page) (*form, error) {
-		view := p.newConfirmation("Delete this group?", "Its grants and memberships end, and so does all that its members have "+
+		view := p.forms.newConfirmation("Delete this group?", "Its grants and memberships end, and so does all that its members have "+
 			"delegated or requested through it, pending requests too. Its name cannot be used again.", "Delete", "group")
-		if err := p.addEndingCounts(view, "", p.GetField("group")); err != nil {
+		if err := p.forms.addEndingCounts(view, "", p.GetField("group")); err != nil {
 			return view, err
 		}
-		return view, p.addDependentEntitlements(view, p.GetField("group"))
+		return view, p.forms.addDependentEntitlements(view, p.GetField("group"))
 	},
 	runWrite: func(p *page, operationID string) (*pb.WriteResult, error) {
 		return p.groups.DeleteGroup(p.request.Context(),
@@ -153,7 +157,7 @@ var groupDeletionForm = formHandler{
 var memberAdditionForm = formHandler{
 	runWrite: addMember, describeOutcome: describeMemberOutcome, nameFields: []string{"subject"},
 	describeForm: func(p *page) (*form, error) {
-		view := p.newConfirmation("Add a member", "Give a subject, or another stored group.", "Add", "group")
+		view := p.forms.newConfirmation("Add a member", "Give a subject, or another stored group.", "Add", "group")
 		view.Inputs = append([]input{
 			{Kind: nameInput, Name: "subject", Label: "Subject", HasFocus: true},
 			{Kind: nameInput, Name: "member_group", Label: "Member group"},
@@ -170,12 +174,12 @@ type member interface {
 	GetMemberGroup() string
 }
 
-func (p *page) listDirectMemberships(m member) ([]*pb.Membership, error) {
+func (r recordReader) listDirectMemberships(m member) ([]*pb.Membership, error) {
 	if m.GetGroup() == "" || m.GetSubject()+m.GetMemberGroup() == "" {
 		return nil, nil // An empty filter would match other members.
 	}
 	filter := &pb.ListMembershipsRequest{Group: m.GetGroup(), Subject: m.GetSubject(), MemberGroup: m.GetMemberGroup()}
-	memberships, err := fetchList("", maxListedCount, p.newMembershipFetcher(filter))
+	memberships, err := fetchList("", maxListedCount, r.newMembershipFetcher(filter))
 	return memberships.Items, err
 }
 
@@ -203,7 +207,7 @@ func addMember(p *page, operationID string) (*pb.WriteResult, error) {
 		OperationId: operationID, Group: p.GetField("group"), Subject: subject, MemberGroup: memberGroup, Ttl: ttl, Reason: p.getReason(),
 	}
 	// After a failed read, the write names the cause, or its outcome names the true end.
-	existing, _ := p.listDirectMemberships(request)
+	existing, _ := p.records.listDirectMemberships(request)
 	if end := findMembershipEnd(existing, p.Now); ttl != nil && end.After(p.Now.Add(ttl.AsDuration())) {
 		return nil, apierror.New(apierror.FailedPrecondition,
 			"Nothing was changed. %s is already a member until %s UTC. To shorten that, remove the member and add it again.",
@@ -214,7 +218,7 @@ func addMember(p *page, operationID string) (*pb.WriteResult, error) {
 
 func describeMemberOutcome(p *page, result *pb.WriteResult) (notice, error) {
 	added := result.GetMembership()
-	memberships, err := p.listDirectMemberships(added)
+	memberships, err := p.records.listDirectMemberships(added)
 	if err != nil {
 		return notice{}, err
 	}
@@ -228,7 +232,7 @@ func describeMemberOutcome(p *page, result *pb.WriteResult) (notice, error) {
 var memberRemovalForm = formHandler{
 	isRemoval: true, summary: "Member removed.",
 	describeForm: func(p *page) (*form, error) {
-		return p.newConfirmation("Remove this member?",
+		return p.forms.newConfirmation("Remove this member?",
 			"All of its memberships in the group end, scheduled ones included. What it has requested or delegated through the group ends too.",
 			"Remove", "group", "subject", "member_group"), nil
 	},
@@ -245,7 +249,7 @@ var groupAdminAdditionForm = formHandler{
 	describeOutcome: func(p *page, _ *pb.WriteResult) (notice, error) {
 		subject, _ := unquoteName(p.GetField("subject"))
 		credentialGroup, _ := unquoteName(p.GetField("credential_group"))
-		group, err := p.findGroup(p.GetField("group"))
+		group, err := p.records.findGroup(p.GetField("group"))
 		admins := group.GetAdmins()
 		if err == nil && !slices.Contains(admins.GetSubjects(), subject) && !slices.Contains(admins.GetGroups(), credentialGroup) {
 			err = newUndoneError("the administrator has been removed since. Send it again to add it anew.")
@@ -253,7 +257,7 @@ var groupAdminAdditionForm = formHandler{
 		return notice{Text: "Administrator added."}, err
 	},
 	describeForm: func(p *page) (*form, error) {
-		view := p.newConfirmation("Add an administrator", "It can add and remove members, itself included.", "Add", "group")
+		view := p.forms.newConfirmation("Add an administrator", "It can add and remove members, itself included.", "Add", "group")
 		view.Inputs = append([]input{
 			{Kind: nameInput, Name: "subject", Label: "Subject", HasFocus: true},
 			{Kind: nameInput, Name: "credential_group", Label: "Credential group", Hint: "In place of a subject"},
@@ -273,7 +277,7 @@ var groupAdminAdditionForm = formHandler{
 var groupAdminRemovalForm = formHandler{
 	isRemoval: true, summary: "Administrator removed.",
 	describeForm: func(p *page) (*form, error) {
-		return p.newConfirmation("Remove this administrator?", "The members that it added remain.", "Remove",
+		return p.forms.newConfirmation("Remove this administrator?", "The members that it added remain.", "Remove",
 			"group", "subject", "credential_group"), nil
 	},
 	runWrite: func(p *page, operationID string) (*pb.WriteResult, error) {

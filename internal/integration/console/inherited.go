@@ -10,14 +10,14 @@ import (
 )
 
 // limitInheritedGrants lowers, for display, the expiry of each of grants to the time until which either subject or group inherits it.
-func (p *page) limitInheritedGrants(grants []*pb.Grant, subject, group string) error {
+func (r recordReader) limitInheritedGrants(grants []*pb.Grant, subject, group string) error {
 	memberships, err := fetchList("", maxListCalls*maxListedCount,
-		p.newMembershipFetcher(&pb.ListMembershipsRequest{Subject: subject, MemberGroup: group, IncludeInherited: true}))
+		r.newMembershipFetcher(&pb.ListMembershipsRequest{Subject: subject, MemberGroup: group, IncludeInherited: true}))
 	if isDenied(err) || memberships.NextPageToken != "" {
-		p.Omissions = append(p.Omissions, "a membership can end an inherited grant earlier than shown")
+		r.Omissions = append(r.Omissions, "a membership can end an inherited grant earlier than shown")
 		return nil
 	}
-	endsByGroup := findPathEnds(memberships.Items, group, p.Now)
+	endsByGroup := findPathEnds(memberships.Items, group, r.Now)
 	for _, g := range grants {
 		if end, isInherited := endsByGroup[g.GetGroup()]; isInherited && end.Before(g.GetExpiresAt().AsTime()) {
 			g.ExpiresAt = timestamppb.New(end)

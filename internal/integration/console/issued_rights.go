@@ -10,22 +10,22 @@ import (
 
 // addIndirectRecords adds what write has given other than by a grant of its own, unless that has ended:
 // a role, the administration of a group, or access that a later write has granted.
-func (p *page) addIndirectRecords(issued *issuedRecords, event *pb.AuditEvent) error {
+func (b subjectViewBuilder) addIndirectRecords(issued *issuedRecords, event *pb.AuditEvent) error {
 	switch write, change := event.GetWrite(), event.GetChange(); {
 	case write.GetAddRole() != nil:
-		return p.addIssuedRole(issued, write.GetAddRole())
+		return b.addIssuedRole(issued, write.GetAddRole())
 	case write.GetCreateGroup() != nil:
-		return p.addAppointments(issued, write.GetCreateGroup().GetGroup(), write.GetCreateGroup().GetAdmins())
+		return b.addAppointments(issued, write.GetCreateGroup().GetGroup(), write.GetCreateGroup().GetAdmins())
 	case write.GetAddGroupAdmin() != nil:
 		request := write.GetAddGroupAdmin()
-		return p.addAppointments(issued, request.GetGroup(),
+		return b.addAppointments(issued, request.GetGroup(),
 			&pb.Principals{Subjects: []string{request.GetSubject()}, Groups: []string{request.GetCredentialGroup()}})
 	case change.GetKind() == pb.Change_REQUEST_APPROVED:
-		request, err := p.getRequest(change.GetRequestId())
+		request, err := b.records.getRequest(change.GetRequestId())
 		if request.GetGrantId() == "" {
 			return err
 		}
-		return p.addIssuedRecord(issued, &pb.Change{GrantId: request.GetGrantId()})
+		return b.addIssuedRecord(issued, &pb.Change{GrantId: request.GetGrantId()})
 	default:
 		return nil
 	}
@@ -44,8 +44,8 @@ func (r *issuedRecords) addRight(format string, arguments ...any) {
 	}
 }
 
-func (p *page) addIssuedRole(issued *issuedRecords, request *pb.RoleRequest) error {
-	bindings, err := p.listRoles(request.GetSubject())
+func (b subjectViewBuilder) addIssuedRole(issued *issuedRecords, request *pb.RoleRequest) error {
+	bindings, err := b.records.listRoles(request.GetSubject())
 	for _, binding := range bindings {
 		if binding.GetRole() == request.GetRole() && binding.GetSubject() == request.GetSubject() && binding.GetGroup() == request.GetGroup() {
 			issued.addRight("%s has the role %s", cmp.Or(binding.GetSubject(), binding.GetGroup()), binding.GetRole())
@@ -54,8 +54,8 @@ func (p *page) addIssuedRole(issued *issuedRecords, request *pb.RoleRequest) err
 	return err
 }
 
-func (p *page) addAppointments(issued *issuedRecords, group string, appointed *pb.Principals) error {
-	response, err := p.groups.ListGroups(p.request.Context(), &pb.ListGroupsRequest{Group: group})
+func (b subjectViewBuilder) addAppointments(issued *issuedRecords, group string, appointed *pb.Principals) error {
+	response, err := b.groups.ListGroups(b.request.Context(), &pb.ListGroupsRequest{Group: group})
 	for _, present := range response.GetGroups() {
 		for _, name := range slices.Concat(present.GetAdmins().GetSubjects(), present.GetAdmins().GetGroups()) {
 			if slices.Contains(appointed.GetSubjects(), name) || slices.Contains(appointed.GetGroups(), name) {
@@ -67,12 +67,12 @@ func (p *page) addAppointments(issued *issuedRecords, group string, appointed *p
 }
 
 // addElevations adds the running access under entitlements.
-func (p *page) addElevations(issued *issuedRecords, entitlements []*pb.Entitlement) error {
-	if len(entitlements) == 0 || !p.GetAuthority().IsAuditor {
+func (b subjectViewBuilder) addElevations(issued *issuedRecords, entitlements []*pb.Entitlement) error {
+	if len(entitlements) == 0 || !b.GetAuthority().IsAuditor {
 		return nil
 	}
 	requests, err := fetchMatches(
-		p.newRequestFetcher(&pb.ListRequestsRequest{Scope: pb.ListRequestsRequest_ALL}),
+		b.records.newRequestFetcher(&pb.ListRequestsRequest{Scope: pb.ListRequestsRequest_ALL}),
 		func(r *pb.AccessRequest) bool {
 			return r.GetState() == pb.AccessRequest_ACTIVE &&
 				slices.ContainsFunc(entitlements, func(e *pb.Entitlement) bool { return e.GetEntitlementId() == r.GetEntitlementId() })
@@ -80,7 +80,7 @@ func (p *page) addElevations(issued *issuedRecords, entitlements []*pb.Entitleme
 	)
 	issued.IsTruncated = issued.IsTruncated || requests.NextPageToken != "" || len(requests.Items) > pageSize
 	for _, request := range requests.Items[:min(len(requests.Items), pageSize)] {
-		err = cmp.Or(err, p.addIssuedRecord(issued, &pb.Change{GrantId: request.GetGrantId()}))
+		err = cmp.Or(err, b.addIssuedRecord(issued, &pb.Change{GrantId: request.GetGrantId()}))
 	}
 	return err
 }

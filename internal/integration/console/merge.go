@@ -27,16 +27,16 @@ func newBaseInput(inputs []input) input {
 
 // mergeEdit moves the submitted values of an Edit form to the present version, whose values are in inputs. It writes nothing.
 // An input that was changed in the meantime gets its present value, so that saving again undoes no change, and a note says so.
-func (p *page) mergeEdit(versionField, presentVersion string, inputs []input) (notes []note) {
-	if version := p.GetField(versionField); version == "" || version == presentVersion {
+func (b formBuilder) mergeEdit(versionField, presentVersion string, inputs []input) (notes []note) {
+	if version := b.GetField(versionField); version == "" || version == presentVersion {
 		return nil
 	}
-	baseHashes := strings.Split(p.GetField(baseField), ".")
+	baseHashes := strings.Split(b.GetField(baseField), ".")
 	if len(baseHashes) != len(inputs) {
 		baseHashes = slices.Repeat([]string{""}, len(inputs))
 	}
 	for index, present := range inputs {
-		typed := p.GetField(present.Name)
+		typed := b.GetField(present.Name)
 		typedHash, presentHash := hashValue(typed), hashValue(present.Value)
 		if present.Name == reasonInput.Name || presentHash == baseHashes[index] || presentHash == typedHash {
 			continue
@@ -46,9 +46,9 @@ func (p *page) mergeEdit(versionField, presentVersion string, inputs []input) (n
 			text += " You had typed " + strconv.Quote(joinList(splitLines(typed))) + "."
 		}
 		notes = append(notes, note{Text: text})
-		p.request.Form.Set(present.Name, present.Value)
+		b.request.Form.Set(present.Name, present.Value)
 	}
-	p.request.Form.Del(versionField)
-	p.request.Form.Del(baseField)
+	b.request.Form.Del(versionField)
+	b.request.Form.Del(baseField)
 	return append(notes, note{Text: "The other fields are as you typed them."})
 }

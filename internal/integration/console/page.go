@@ -55,11 +55,22 @@ type page struct {
 	Name string
 	View any
 
+	records      recordReader
+	forms        formBuilder
+	subjectViews subjectViewBuilder
+
 	permissions pb.PermissionServiceClient
 	groups      pb.GroupServiceClient
 	elevation   pb.ElevationServiceClient
 	audit       pb.AuditServiceClient
 	admin       pb.AdminServiceClient
+}
+
+// newPage takes a nil writer for a page that only calls the API.
+func newPage(writer http.ResponseWriter, request *http.Request) *page {
+	p := &page{writer: writer, request: request}
+	p.records, p.forms, p.subjectViews = recordReader{p}, formBuilder{p}, subjectViewBuilder{p}
+	return p
 }
 
 // connectAPI also authenticates the caller, with a call that needs no quorum.
@@ -141,3 +152,12 @@ func (p *page) renderResult(name string, view any, err error) error {
 	}
 	return nil
 }
+
+// recordReader reads records through the API, as the page's caller.
+type recordReader struct{ *page }
+
+// formBuilder fills a form with its inputs, and with the consequences of its write.
+type formBuilder struct{ *page }
+
+// subjectViewBuilder fills the sections of a subject's page.
+type subjectViewBuilder struct{ *page }

@@ -54,7 +54,7 @@ func (p *page) FetchPersonView(subject string) personView {
 var linkForm = formHandler{
 	namesTarget: true, summary: "Subjects linked.", nameFields: []string{otherSubjectField},
 	describeForm: func(p *page) (*form, error) {
-		view := p.newConfirmation("Link another subject of this person",
+		view := p.forms.newConfirmation("Link another subject of this person",
 			"Neither can then approve a request of the other, and a suspension or an offboarding covers both. They share no grant, group or role.",
 			"Link", "subject")
 		view.Inputs = slices.Insert(view.Inputs, 0, input{
@@ -81,7 +81,7 @@ func newPersonConfirmationForm(identity pb.ConfirmPersonRequest_Identity, title,
 	return formHandler{
 		describeOutcome: func(*page, *pb.WriteResult) (notice, error) { return notice{Text: summary}, nil },
 		describeForm: func(p *page) (*form, error) {
-			view := p.newConfirmation(title, description, submitLabel, "subject")
+			view := p.forms.newConfirmation(title, description, submitLabel, "subject")
 			view.Inputs = append(view.Inputs, newHiddenInput(activationIndexField, ""))
 			index, indexError := p.parseActivationIndex()
 			person, err := p.fetchPerson(p.GetField("subject"))

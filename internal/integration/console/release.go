@@ -17,7 +17,7 @@ const (
 
 // describeRelease says whether other grants still allow any of the access of a released request.
 func (p *page) describeRelease(request *pb.AccessRequest) notice {
-	switch remaining, isComplete := p.findRemainingAccess(request); {
+	switch remaining, isComplete := p.records.findRemainingAccess(request); {
 	case remaining != nil:
 		grantee := "another grant"
 		if path := remaining.GetPath(); len(path) > 0 {
@@ -33,7 +33,7 @@ func (p *page) describeRelease(request *pb.AccessRequest) notice {
 
 // findRemainingAccess returns one way in which the requester still has a part of request.
 // If it returns nil, isComplete means that there is none.
-func (p *page) findRemainingAccess(request *pb.AccessRequest) (remaining *pb.Access, isComplete bool) {
+func (r recordReader) findRemainingAccess(request *pb.AccessRequest) (remaining *pb.Access, isComplete bool) {
 	isComplete = true
 	var lookups []*pb.ListResourcesRequest
 	for _, part := range listParts(request) {
@@ -46,7 +46,7 @@ func (p *page) findRemainingAccess(request *pb.AccessRequest) (remaining *pb.Acc
 		}
 	}
 	for _, lookup := range lookups[:min(len(lookups), maxReleaseLookupCount)] {
-		response, err := p.permissions.ListResources(p.request.Context(), lookup)
+		response, err := r.permissions.ListResources(r.request.Context(), lookup)
 		if err != nil {
 			return nil, false
 		}

@@ -16,9 +16,9 @@ var (
 )
 
 // findRunningRequest returns the active request that has the grants of request now, after any number of extensions, or nil.
-func (p *page) findRunningRequest(request *pb.AccessRequest) *pb.AccessRequest {
-	response, _ := p.permissions.GetGrant(p.request.Context(), &pb.GetGrantRequest{GrantId: request.GetGrantId()})
-	if latest, _ := p.getRequest(response.GetGrant().GetRequestId()); latest.GetState() == pb.AccessRequest_ACTIVE {
+func (r recordReader) findRunningRequest(request *pb.AccessRequest) *pb.AccessRequest {
+	response, _ := r.permissions.GetGrant(r.request.Context(), &pb.GetGrantRequest{GrantId: request.GetGrantId()})
+	if latest, _ := r.getRequest(response.GetGrant().GetRequestId()); latest.GetState() == pb.AccessRequest_ACTIVE {
 		return latest
 	}
 	return nil
@@ -26,35 +26,35 @@ func (p *page) findRunningRequest(request *pb.AccessRequest) *pb.AccessRequest {
 
 // findExtensionTarget returns the request that a repetition of earlier extends, or nil.
 // As in the API, repeating an extension that was not granted is an extension again.
-func (p *page) findExtensionTarget(earlier *pb.AccessRequest) *pb.AccessRequest {
+func (r recordReader) findExtensionTarget(earlier *pb.AccessRequest) *pb.AccessRequest {
 	if earlier.GetExtendedRequestId() == "" || earlier.GetGrantId() != "" {
 		return nil
 	}
-	extended, _ := p.getRequest(earlier.GetExtendedRequestId())
-	return p.findRunningRequest(extended)
+	extended, _ := r.getRequest(earlier.GetExtendedRequestId())
+	return r.findRunningRequest(extended)
 }
 
-func (p *page) describeFollowUp(isExtension bool) (*form, error) {
+func (b formBuilder) describeFollowUp(isExtension bool) (*form, error) {
 	view := &form{SubmitLabel: "Repeat", Description: "Requests the same access again, or a part of it."}
-	earlier, err := p.getRequest(p.request.PathValue("id"))
+	earlier, err := b.records.getRequest(b.request.PathValue("id"))
 	var target *pb.AccessRequest
 	if err == nil {
 		// The entitlement's present rule applies, which may differ from that of the earlier request.
-		view.Entitlement, err = p.findEntitlement(earlier.GetEntitlementName(), pb.ListEntitlementsRequest_REQUESTABLE)
+		view.Entitlement, err = b.records.findEntitlement(earlier.GetEntitlementName(), pb.ListEntitlementsRequest_REQUESTABLE)
 	}
 	if earlier != nil && !isExtension {
-		target = p.findExtensionTarget(earlier)
-		p.request.Form.Del(extendedRequestField)
+		target = b.records.findExtensionTarget(earlier)
+		b.request.Form.Del(extendedRequestField)
 	}
 	if isExtension || target != nil {
 		view.SubmitLabel = "Extend"
 		view.Description = "The running access then ends this long after the extension is granted, without interruption."
 	}
 	view.Title, view.Request = view.SubmitLabel+" "+cmp.Or(earlier.GetEntitlementName(), "a request"), cmp.Or(target, earlier)
-	view.Inputs = append(p.listRequestInputs(view.Entitlement, earlier.GetTtl(), earlier.GetJustification()),
+	view.Inputs = append(b.listRequestInputs(view.Entitlement, earlier.GetTtl(), earlier.GetJustification()),
 		newHiddenInput(extendedRequestField, target.GetRequestId()))
 	if !isExtension && target == nil {
-		p.addNarrowing(view, earlier)
+		b.addNarrowing(view, earlier)
 	}
 	if denial := earlier.GetClosure(); earlier.GetState() == pb.AccessRequest_DENIED {
 		view.Facts = append(view.Facts, fact{"Denied by", denial.GetSubject()}, fact{"Reason", cmp.Or(denial.GetReason(), "None was given")})
@@ -66,8 +66,8 @@ func (p *page) describeFollowUp(isExtension bool) (*form, error) {
 }
 
 // addNarrowing lets a repetition ask for less than earlier did: with inputs, or for a bundle with a link for each part.
-func (p *page) addNarrowing(view *form, earlier *pb.AccessRequest) {
-	if p.request.Form.Has("resource") || earlier != nil && len(earlier.GetAdditionalResources()) == 0 && areTypable(earlier.GetActions()) {
+func (b formBuilder) addNarrowing(view *form, earlier *pb.AccessRequest) {
+	if b.request.Form.Has("resource") || earlier != nil && len(earlier.GetAdditionalResources()) == 0 && areTypable(earlier.GetActions()) {
 		view.Inputs = append(listScopeInputs(earlier.GetResource(), earlier.GetActions()), view.Inputs...)
 		return
 	}
@@ -88,7 +88,7 @@ func newFollowUpForm(isExtension bool) formHandler {
 	return formHandler{
 		nameFields:      []string{"actions"},
 		describeOutcome: describeRequestOutcome,
-		describeForm:    func(p *page) (*form, error) { return p.describeFollowUp(isExtension) },
+		describeForm:    func(p *page) (*form, error) { return p.forms.describeFollowUp(isExtension) },
 		runWrite: func(p *page, operationID string) (*pb.WriteResult, error) {
 			if !isExtension && p.request.Form.Has("resource") {
 				return requestAccess(p, operationID)
@@ -115,7 +115,7 @@ func newFollowUpForm(isExtension bool) formHandler {
 // CanRequest returns false if the entitlement with the given name or ID is known to be revoked, or unavailable to the caller.
 func (p *page) CanRequest(entitlement string) bool {
 	if _, isKnown := p.isRequestableByEntitlement[entitlement]; !isKnown {
-		_, err := p.findEntitlement(entitlement, pb.ListEntitlementsRequest_REQUESTABLE)
+		_, err := p.records.findEntitlement(entitlement, pb.ListEntitlementsRequest_REQUESTABLE)
 		p.isRequestableByEntitlement[entitlement] = !isNotFound(err)
 	}
 	return p.isRequestableByEntitlement[entitlement]

@@ -30,7 +30,7 @@ func showRequestable(p *page) error {
 	if p.GetField("entitlement") != "" {
 		return requestForm.showForm(p)
 	}
-	entitlements, err := p.searchEntitlements(pb.ListEntitlementsRequest_REQUESTABLE)
+	entitlements, err := p.records.searchEntitlements(pb.ListEntitlementsRequest_REQUESTABLE)
 	return p.renderResult("request", entitlements, err)
 }
 
@@ -47,7 +47,7 @@ func (p *page) checkApprovalRule() (shownParts []*pb.ResourceAccess, _ error) {
 	if p.GetField(approvalRuleField) == "" {
 		return nil, nil
 	}
-	current, err := p.findEntitlement(p.GetField("entitlement"), pb.ListEntitlementsRequest_REQUESTABLE)
+	current, err := p.records.findEntitlement(p.GetField("entitlement"), pb.ListEntitlementsRequest_REQUESTABLE)
 	switch {
 	case isNotFound(err):
 		return nil, nil
@@ -55,7 +55,7 @@ func (p *page) checkApprovalRule() (shownParts []*pb.ResourceAccess, _ error) {
 		return nil, apierror.New(apierror.FailedPrecondition, "The approval rule was changed to %s while the form was open. "+
 			"Nothing was sent. Check the new terms below, and send the form again.", formatApprovalRule(current))
 	case err == nil && p.GetField(partsField) != "" && !p.request.Form.Has("resource"):
-		if err = p.expandActionSets(current); err == nil && hashParts(current) != p.GetField(partsField) {
+		if err = p.records.expandActionSets(current); err == nil && hashParts(current) != p.GetField(partsField) {
 			return nil, apierror.New(apierror.FailedPrecondition,
 				"The access was changed while the form was open. Nothing was sent. Check the new terms below, and send the form again.")
 		}
@@ -74,11 +74,11 @@ func hashParts(entitlement *pb.Entitlement) string {
 }
 
 // listRequestInputs takes the entitlement that the page shows, which is nil if it cannot be read.
-func (p *page) listRequestInputs(entitlement *pb.Entitlement, ttl *durationpb.Duration, justification string) []input {
+func (b formBuilder) listRequestInputs(entitlement *pb.Entitlement, ttl *durationpb.Duration, justification string) []input {
 	var ttlHint, approvalRule string
 	if entitlement != nil {
 		ttlHint, approvalRule = "At most "+formatDuration(entitlement.GetMaxTtl()), formatApprovalRule(entitlement)
-		p.request.Form.Del(approvalRuleField)
+		b.request.Form.Del(approvalRuleField)
 		ttl = durationpb.New(min(ttl.AsDuration(), entitlement.GetMaxTtl().AsDuration()))
 	}
 	if entitlement.GetRequiredApprovals() > 0 {
@@ -101,9 +101,9 @@ func listScopeInputs(resource string, actions []string) []input {
 }
 
 func describeRequestForm(p *page) (*form, error) {
-	entitlement, err := p.findEntitlement(p.GetField("entitlement"), pb.ListEntitlementsRequest_REQUESTABLE)
+	entitlement, err := p.records.findEntitlement(p.GetField("entitlement"), pb.ListEntitlementsRequest_REQUESTABLE)
 	if err == nil {
-		err = p.expandActionSets(entitlement)
+		err = p.records.expandActionSets(entitlement)
 		// The page shows this definition, so the next submission is for it.
 		p.request.Form.Del("entitlement_id")
 		p.request.Form.Del(partsField)
@@ -122,7 +122,7 @@ func describeRequestForm(p *page) (*form, error) {
 	if p.request.Form.Has("resource") || entitlement != nil && len(entitlement.GetAdditionalResources()) == 0 {
 		view.Inputs = append(view.Inputs, listScopeInputs(entitlement.GetResource(), findPartActions(entitlement, p.GetField("resource")))...)
 	}
-	view.Inputs = append(view.Inputs, p.listRequestInputs(entitlement, entitlement.GetMaxTtl(), "")...)
+	view.Inputs = append(view.Inputs, p.forms.listRequestInputs(entitlement, entitlement.GetMaxTtl(), "")...)
 	return view, err
 }
 
@@ -138,11 +138,11 @@ func findPartActions(entitlement *pb.Entitlement, resource string) []string {
 }
 
 // expandActionSets replaces the sets of entitlement with their present actions, so that the form lists what a request would get.
-func (p *page) expandActionSets(entitlement *pb.Entitlement) error {
+func (r recordReader) expandActionSets(entitlement *pb.Entitlement) error {
 	if len(entitlement.GetActionSets()) == 0 {
 		return nil
 	}
-	sets, err := p.listActionSets()
+	sets, err := r.listActionSets()
 	for _, set := range sets.Items {
 		if slices.Contains(entitlement.ActionSets, set.GetName()) {
 			entitlement.Actions = model.CanonicalizeActions(append(entitlement.Actions, set.GetActions()...))
@@ -179,7 +179,7 @@ func requestAccess(p *page, operationID string) (*pb.WriteResult, error) {
 		result, err = p.elevation.RequestAccess(p.request.Context(), request)
 	}
 	if shownID != "" && isAboutField(err, "entitlement") {
-		current, _ := p.findEntitlement(p.GetField("entitlement"), pb.ListEntitlementsRequest_REQUESTABLE)
+		current, _ := p.records.findEntitlement(p.GetField("entitlement"), pb.ListEntitlementsRequest_REQUESTABLE)
 		if current != nil && current.GetEntitlementId() != shownID {
 			err = replaceMessage(err,
 				"This entitlement was replaced while the form was open. Nothing was sent. Check its new terms below, and send the form again.")
@@ -190,7 +190,7 @@ func requestAccess(p *page, operationID string) (*pb.WriteResult, error) {
 
 // describeRequestOutcome reads the request again, because a retry returns the original result although the request may have ended.
 func describeRequestOutcome(p *page, result *pb.WriteResult) (notice, error) {
-	request, err := p.getRequest(result.GetRequest().GetRequestId())
+	request, err := p.records.getRequest(result.GetRequest().GetRequestId())
 	switch state := request.GetState(); {
 	case err != nil:
 		return notice{}, err
@@ -202,7 +202,7 @@ func describeRequestOutcome(p *page, result *pb.WriteResult) (notice, error) {
 		return describeGrantedRequest("Access granted. It works at every site now.", request), nil
 	case state == pb.AccessRequest_PENDING:
 		return notice{Text: "Request sent. The access appears here as soon as it is approved."}, nil
-	case state == pb.AccessRequest_EXTENDED && p.findRunningRequest(request) != nil:
+	case state == pb.AccessRequest_EXTENDED && p.records.findRunningRequest(request) != nil:
 		return notice{"Nothing was changed. This form was already sent, and its access has been extended since.", true}, nil
 	default:
 		return notice{}, newUndoneError("its request has ended as %s. Send it again to make a new request.", formatName(state))

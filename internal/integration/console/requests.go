@@ -17,15 +17,19 @@ const pendingCountTimeout = time.Second
 
 // showAccess shows the caller's grants, and its requests with the newest first.
 func showAccess(p *page) error {
-	grants, err := p.listGrants(&pb.ListGrantsRequest{Subject: p.Caller.GetSubject()}, maxListedCount)
+	grants, err := p.records.listGrants(&pb.ListGrantsRequest{Subject: p.Caller.GetSubject()}, maxListedCount)
 	if err != nil {
 		return err
 	}
-	requests, err := searchList(p, p.newRequestFetcher(&pb.ListRequestsRequest{}), listRequestTexts)
+	requests, err := searchList(p, p.records.newRequestFetcher(&pb.ListRequestsRequest{}), listRequestTexts)
 	if err != nil {
 		return err
 	}
-	memberships, err := fetchList("", maxListedCount, p.newMembershipFetcher(&pb.ListMembershipsRequest{Subject: p.Caller.GetSubject()}))
+	memberships, err := fetchList(
+		"",
+		maxListedCount,
+		p.records.newMembershipFetcher(&pb.ListMembershipsRequest{Subject: p.Caller.GetSubject()}),
+	)
 	if err != nil {
 		return err
 	}
@@ -38,7 +42,11 @@ func showAccess(p *page) error {
 }
 
 func showApprovals(p *page) error {
-	requests, err := searchList(p, p.newRequestFetcher(&pb.ListRequestsRequest{Scope: pb.ListRequestsRequest_APPROVABLE}), listRequestTexts)
+	requests, err := searchList(
+		p,
+		p.records.newRequestFetcher(&pb.ListRequestsRequest{Scope: pb.ListRequestsRequest_APPROVABLE}),
+		listRequestTexts,
+	)
 	if err != nil {
 		return err
 	}
@@ -50,10 +58,10 @@ func listRequestTexts(request *pb.AccessRequest) []string {
 		request.GetRequestId(), request.GetRequester(), request.GetEntitlementName(), request.GetJustification(), formatName(request.GetState()))
 }
 
-func (p *page) newRequestFetcher(filter *pb.ListRequestsRequest) pageFetcher[*pb.AccessRequest] {
+func (r recordReader) newRequestFetcher(filter *pb.ListRequestsRequest) pageFetcher[*pb.AccessRequest] {
 	return func(pageToken string, pageSize uint32) ([]*pb.AccessRequest, string, error) {
 		filter.PageToken, filter.PageSize = pageToken, pageSize
-		response, err := p.elevation.ListRequests(p.request.Context(), filter)
+		response, err := r.elevation.ListRequests(r.request.Context(), filter)
 		return response.GetRequests(), response.GetNextPageToken(), err
 	}
 }
@@ -77,8 +85,8 @@ func (p *page) FormatPendingCount() string {
 	}
 }
 
-func (p *page) getRequest(requestID string) (*pb.AccessRequest, error) {
-	response, err := p.elevation.GetRequest(p.request.Context(), &pb.GetRequestRequest{RequestId: requestID})
+func (r recordReader) getRequest(requestID string) (*pb.AccessRequest, error) {
+	response, err := r.elevation.GetRequest(r.request.Context(), &pb.GetRequestRequest{RequestId: requestID})
 	return response.GetRequest(), err
 }
 
@@ -86,7 +94,7 @@ func (p *page) getRequest(requestID string) (*pb.AccessRequest, error) {
 func (p *page) IsBreakGlass(g *pb.Grant) bool {
 	for requestID := g.GetRequestId(); requestID != ""; requestID = p.requestsByID[requestID].GetExtendedRequestId() {
 		if _, isKnown := p.requestsByID[requestID]; !isKnown {
-			p.requestsByID[requestID], _ = p.getRequest(requestID)
+			p.requestsByID[requestID], _ = p.records.getRequest(requestID)
 		}
 		if p.requestsByID[requestID].GetBreakGlass() {
 			return true
@@ -97,7 +105,7 @@ func (p *page) IsBreakGlass(g *pb.Grant) bool {
 
 // DescribePendingEnd names the cause that revoked request before it was granted. No audit event names such a request.
 func (p *page) DescribePendingEnd(request *pb.AccessRequest) string {
-	switch current, err := p.findEntitlement(request.GetEntitlementId(), pb.ListEntitlementsRequest_REQUESTABLE); {
+	switch current, err := p.records.findEntitlement(request.GetEntitlementId(), pb.ListEntitlementsRequest_REQUESTABLE); {
 	case isNotFound(err):
 		return "Its entitlement was revoked, or you are no longer one of its requesters."
 	case err != nil:
@@ -123,7 +131,7 @@ func (p *page) runReview(
 	review := &pb.ReviewRequest{OperationId: operationID, RequestId: p.request.PathValue("id"), Reason: p.getReason()}
 	result, err := method(p.elevation, p.request.Context(), review)
 	if err != nil && apierror.From(err).Reason == apierror.FailedPrecondition {
-		request, _ := p.getRequest(review.RequestId)
+		request, _ := p.records.getRequest(review.RequestId)
 		if slices.ContainsFunc(listReviews(request), func(r *pb.Review) bool { return r.GetSubject() == p.Caller.GetSubject() }) {
 			return &pb.WriteResult{Request: request}, nil
 		}
@@ -136,7 +144,7 @@ var (
 	approvalForm = formHandler{
 		namesTarget: true, describeOutcome: describeApprovalOutcome,
 		describeForm: func(p *page) (*form, error) {
-			return p.describeReview(&form{Title: "Approve this request?", SubmitLabel: "Approve"})
+			return p.forms.describeReview(&form{Title: "Approve this request?", SubmitLabel: "Approve"})
 		},
 		runWrite: func(p *page, operationID string) (*pb.WriteResult, error) {
 			return p.runReview(pb.ElevationServiceClient.ApproveRequest, operationID, (*pb.AccessRequest).GetApprovals)
@@ -145,7 +153,7 @@ var (
 	denialForm = formHandler{
 		isRemoval: true, summary: "Request denied.",
 		describeForm: func(p *page) (*form, error) {
-			return p.describeReview(&form{Title: "Deny this request?", SubmitLabel: "Deny"})
+			return p.forms.describeReview(&form{Title: "Deny this request?", SubmitLabel: "Deny"})
 		},
 		runWrite: func(p *page, operationID string) (*pb.WriteResult, error) {
 			return p.runReview(pb.ElevationServiceClient.DenyRequest, operationID, listDenials)
@@ -185,7 +193,7 @@ const pendingExtensionField = "pending_extension"
 var cancellationForm = formHandler{
 	isRemoval: true,
 	describeForm: func(p *page) (*form, error) {
-		view, err := p.describeReview(&form{
+		view, err := p.forms.describeReview(&form{
 			Title: "Cancel this request?", Description: "If it has been granted, the access ends too.", SubmitLabel: "Cancel request",
 		})
 		if view.Request.GetState() == pb.AccessRequest_ACTIVE {
@@ -199,7 +207,10 @@ var cancellationForm = formHandler{
 	},
 	runWrite: func(p *page, operationID string) (*pb.WriteResult, error) {
 		if p.GetField(pendingExtensionField) != "" {
-			if request, _ := p.getRequest(p.request.PathValue("id")); request.GetGrantId() != "" && p.findRunningRequest(request) != nil {
+			if request, _ := p.records.getRequest(
+				p.request.PathValue("id"),
+			); request.GetGrantId() != "" &&
+				p.records.findRunningRequest(request) != nil {
 				return nil, apierror.New(apierror.FailedPrecondition,
 					"The extension was approved while the form was open. Nothing was changed. Send the form again to end the whole access.")
 			}
@@ -219,8 +230,8 @@ var cancellationForm = formHandler{
 	},
 }
 
-func (p *page) describeReview(view *form) (_ *form, err error) {
+func (b formBuilder) describeReview(view *form) (_ *form, err error) {
 	view.Inputs = []input{reasonInput}
-	view.Request, err = p.getRequest(p.request.PathValue("id"))
+	view.Request, err = b.records.getRequest(b.request.PathValue("id"))
 	return view, err
 }

@@ -133,7 +133,7 @@ func (*devSignIn) endSession(writer http.ResponseWriter, request *http.Request) 
 
 // createSamples gives the personas something to request, unless the cluster has an entitlement.
 func (s *devSignIn) createSamples(c *console, request *http.Request) error {
-	p := &page{request: request}
+	p := newPage(nil, request)
 	if err := p.connectAPI(c.connect(&wire.Caller{Subject: s.admin, NotAfterUnixNanos: math.MaxInt64})); err != nil {
 		return err
 	}

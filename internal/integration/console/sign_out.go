@@ -13,7 +13,7 @@ import (
 func (c *console) revokeSessionToken(request *http.Request) error {
 	caller, _, failure := c.signIn.identifyCaller(request)
 	if caller.GetTokenId() != "" {
-		p := &page{request: request}
+		p := newPage(nil, request)
 		err := p.connectAPI(c.connect(caller))
 		if err == nil {
 			revocation := &pb.RevokeTokenRequest{OperationId: operationid.New(p.Now), TokenId: caller.TokenId, Reason: "sign-out"}

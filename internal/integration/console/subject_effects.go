@@ -9,8 +9,8 @@ import (
 )
 
 // describeAssignments names the groups that a reinstatement or an activation gives back to subject. It returns "" without any.
-func (p *page) describeAssignments(subject string) (string, error) {
-	response, err := p.groups.ListDirectoryEntries(p.request.Context(), &pb.ListDirectoryEntriesRequest{
+func (b formBuilder) describeAssignments(subject string) (string, error) {
+	response, err := b.groups.ListDirectoryEntries(b.request.Context(), &pb.ListDirectoryEntriesRequest{
 		Kind: pb.DirectoryEntry_USER, Attribute: pb.DirectoryEntry_TARGET, Values: []string{subject},
 	})
 	if isDenied(err) {
@@ -24,8 +24,8 @@ func (p *page) describeAssignments(subject string) (string, error) {
 		formatCount(len(response.AssignedGroups), "group"), formatExamples(response.AssignedGroups, escapeInvisible)), nil
 }
 
-func (p *page) addAssignmentNote(view *form) error {
-	text, err := p.describeAssignments(p.GetField("subject"))
+func (b formBuilder) addAssignmentNote(view *form) error {
+	text, err := b.describeAssignments(b.GetField("subject"))
 	if text != "" {
 		view.Notes = append(view.Notes, note{Text: text})
 	}
@@ -33,12 +33,12 @@ func (p *page) addAssignmentNote(view *form) error {
 }
 
 // addDisabledEntitlements names the entitlements that stop working while subject is suspended.
-func (p *page) addDisabledEntitlements(view *form, subject string) error {
-	suspended, err := p.listSuspendedSubjects()
+func (b formBuilder) addDisabledEntitlements(view *form, subject string) error {
+	suspended, err := b.records.listSuspendedSubjects()
 	if err != nil {
 		return err
 	}
-	entitlements, err := fetchMatches(p.newEntitlementFetcher(&pb.ListEntitlementsRequest{}), func(e *pb.Entitlement) bool {
+	entitlements, err := fetchMatches(b.records.newEntitlementFetcher(&pb.ListEntitlementsRequest{}), func(e *pb.Entitlement) bool {
 		return (entity.Entitlement{Entitlement: e}).IsIssuedBy(subject) || slices.Contains(e.GetApprovers().GetSubjects(), subject)
 	})
 	for _, e := range entitlements.Items {

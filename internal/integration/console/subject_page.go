@@ -47,10 +47,10 @@ type issuedRecords struct {
 
 func showSubject(p *page) error {
 	view := &subjectView{Subject: cmp.Or(p.GetField("subject"), p.Caller.GetSubject())}
-	steps := []func(*subjectView) error{p.addSubjectAccess}
+	steps := []func(*subjectView) error{p.subjectViews.addSubjectAccess}
 	// A live update replaces only the sections of the first step.
 	if p.request.Header.Get(liveUpdateHeader) == "" {
-		steps = append(steps, p.addSubjectSummary, p.addSubjectAuthority, p.addIssuedRecords)
+		steps = append(steps, p.subjectViews.addSubjectSummary, p.subjectViews.addSubjectAuthority, p.subjectViews.addIssuedRecords)
 	}
 	for _, addSections := range steps {
 		if err := addSections(view); err != nil {
@@ -60,27 +60,27 @@ func showSubject(p *page) error {
 	return p.renderResult("subject", view, nil)
 }
 
-func (p *page) addSubjectAccess(view *subjectView) (err error) {
-	if view.accessRecords, err = p.fetchAccessRecords(view.Subject, ""); err != nil {
+func (b subjectViewBuilder) addSubjectAccess(view *subjectView) (err error) {
+	if view.accessRecords, err = b.records.fetchAccessRecords(view.Subject, ""); err != nil {
 		return err
 	}
 	view.ScheduledGrants = slices.DeleteFunc(slices.Clone(view.Grants.Items),
-		func(g *pb.Grant) bool { return !g.GetNotBefore().AsTime().After(p.Now) })
-	if view.Accesses, err = fetchList("", pageSize, p.newAccessFetcher(view.Subject, "", "")); err != nil {
+		func(g *pb.Grant) bool { return !g.GetNotBefore().AsTime().After(b.Now) })
+	if view.Accesses, err = fetchList("", pageSize, b.records.newAccessFetcher(view.Subject, "", "")); err != nil {
 		return err
 	}
-	if view.Nestings, err = p.listNestings(view.Subject, ""); err != nil {
+	if view.Nestings, err = b.records.listNestings(view.Subject, ""); err != nil {
 		return err
 	}
-	view.PendingRequests, err = fetchMatches(p.newRequestFetcher(&pb.ListRequestsRequest{Subject: view.Subject}),
+	view.PendingRequests, err = fetchMatches(b.records.newRequestFetcher(&pb.ListRequestsRequest{Subject: view.Subject}),
 		func(r *pb.AccessRequest) bool { return r.GetState() == pb.AccessRequest_PENDING })
 	return err
 }
 
-func (p *page) addSubjectSummary(view *subjectView) error {
-	roles, rolesError := p.admin.ListRoles(p.request.Context(), &pb.ListRolesRequest{Subject: view.Subject})
-	quotas, quotasError := p.admin.ListQuotas(p.request.Context(), &pb.ListQuotasRequest{Subject: view.Subject})
-	suspended, err := p.listSuspendedSubjects()
+func (b subjectViewBuilder) addSubjectSummary(view *subjectView) error {
+	roles, rolesError := b.admin.ListRoles(b.request.Context(), &pb.ListRolesRequest{Subject: view.Subject})
+	quotas, quotasError := b.admin.ListQuotas(b.request.Context(), &pb.ListQuotasRequest{Subject: view.Subject})
+	suspended, err := b.records.listSuspendedSubjects()
 	view.Roles, view.DormantRoles, view.Quotas = roles.GetBindings(), roles.GetDormantBindings(), quotas.GetQuotas()
 	view.IsSuspended = slices.Contains(suspended, view.Subject)
 	view.SuspendedSubjects.Items = suspended
@@ -88,20 +88,20 @@ func (p *page) addSubjectSummary(view *subjectView) error {
 		view.SuspendedSubjects = list[string]{suspended[:pageSize], suspended[pageSize]}
 	}
 	var assignmentsError error
-	view.Assignments, assignmentsError = p.describeAssignments(view.Subject)
+	view.Assignments, assignmentsError = b.forms.describeAssignments(view.Subject)
 	return cmp.Or(rolesError, quotasError, assignmentsError, err)
 }
 
-func (p *page) addSubjectAuthority(view *subjectView) error {
+func (b subjectViewBuilder) addSubjectAuthority(view *subjectView) error {
 	listEntitlements := func(scope pb.ListEntitlementsRequest_Scope) (list[*pb.Entitlement], error) {
-		return fetchList("", maxListedCount, p.newEntitlementFetcher(&pb.ListEntitlementsRequest{Scope: scope, Subject: view.Subject}))
+		return fetchList("", maxListedCount, b.records.newEntitlementFetcher(&pb.ListEntitlementsRequest{Scope: scope, Subject: view.Subject}))
 	}
 	approvable, approvableError := listEntitlements(pb.ListEntitlementsRequest_APPROVABLE)
 	requestable, requestableError := listEntitlements(pb.ListEntitlementsRequest_REQUESTABLE)
-	authored, authoredError := fetchMatches(p.newEntitlementFetcher(&pb.ListEntitlementsRequest{}), func(e *pb.Entitlement) bool {
+	authored, authoredError := fetchMatches(b.records.newEntitlementFetcher(&pb.ListEntitlementsRequest{}), func(e *pb.Entitlement) bool {
 		return slices.Contains([]string{e.GetAuthor().GetSubject(), e.GetUpdater(), e.GetCreator()}, view.Subject)
 	})
-	groups, groupsError := p.listAdministeredGroups(view.Subject)
+	groups, groupsError := b.records.listAdministeredGroups(view.Subject)
 	view.AdministeredGroups, view.authoredEntitlements = groups, authored.Items
 	view.EntitlementLists = []entitlementList{{approvable, "Approves"}, {requestable, "May request"}, {authored, "Created or last edited"}}
 	return cmp.Or(approvableError, requestableError, authoredError, groupsError)
@@ -109,21 +109,21 @@ func (p *page) addSubjectAuthority(view *subjectView) error {
 
 // addIssuedRecords searches the audit log, which is indexed by caller, and reads the present state of each result.
 // No listing has the grants of an issuer, and a page could examine only the oldest 100,000 of a cluster.
-func (p *page) addIssuedRecords(view *subjectView) error {
-	if err := p.addElevations(&view.Issued, view.authoredEntitlements); err != nil && !isNotFound(err) {
+func (b subjectViewBuilder) addIssuedRecords(view *subjectView) error {
+	if err := b.addElevations(&view.Issued, view.authoredEntitlements); err != nil && !isNotFound(err) {
 		return err
 	}
 	// Each kind has its own search and limits, so that many records of one kind hide none of another.
 	for _, kind := range []issuedKind{issuedRight, issuedGrant, issuedMembership} {
-		if err := p.addIssuedRecordsOfKind(&view.Issued, view.Subject, kind); err != nil {
+		if err := b.addIssuedRecordsOfKind(&view.Issued, view.Subject, kind); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (p *page) addIssuedRecordsOfKind(issued *issuedRecords, subject string, kind issuedKind) error {
-	search := &auditSearch{page: p, query: &pb.QueryAuditRequest{Subject: subject, SecurityOnly: kind == issuedRight}}
+func (b subjectViewBuilder) addIssuedRecordsOfKind(issued *issuedRecords, subject string, kind issuedKind) error {
+	search := &auditSearch{page: b.page, query: &pb.QueryAuditRequest{Subject: subject, SecurityOnly: kind == issuedRight}}
 	matches, err := fetchMatches(search.fetchPage, func(match *pb.AuditMatch) bool {
 		return match.GetCaller().GetSubject() == subject && getIssuedKind(match) == kind
 	})
@@ -134,7 +134,7 @@ func (p *page) addIssuedRecordsOfKind(issued *issuedRecords, subject string, kin
 	// A record whose original end has passed is valid only if someone has renewed it, so those are read last.
 	hasOriginalEndPassed := func(match *pb.AuditMatch) bool {
 		end := match.GetEvent().GetChange().GetExpiresAt()
-		return end != nil && !end.AsTime().After(p.Now)
+		return end != nil && !end.AsTime().After(b.Now)
 	}
 	isSeen := map[string]bool{}
 	for _, match := range slices.Concat(slices.DeleteFunc(slices.Clone(matches.Items), hasOriginalEndPassed), matches.Items) {
@@ -153,9 +153,9 @@ func (p *page) addIssuedRecordsOfKind(issued *issuedRecords, subject string, kin
 			}
 			isSeen[id] = true
 			if isIndirect {
-				err = p.addIndirectRecords(issued, match.GetEvent())
+				err = b.addIndirectRecords(issued, match.GetEvent())
 			} else {
-				err = p.addIssuedRecord(issued, change)
+				err = b.addIssuedRecord(issued, change)
 			}
 			if err != nil && !isDenied(err) && !isNotFound(err) {
 				return err
@@ -193,16 +193,16 @@ func getIssuedKind(match *pb.AuditMatch) issuedKind {
 }
 
 // addIssuedRecord adds the grant or the membership of change, unless it has ended.
-func (p *page) addIssuedRecord(issued *issuedRecords, change *pb.Change) error {
+func (b subjectViewBuilder) addIssuedRecord(issued *issuedRecords, change *pb.Change) error {
 	if change.GetGrantId() != "" {
-		response, err := p.permissions.GetGrant(p.request.Context(), &pb.GetGrantRequest{GrantId: change.GetGrantId()})
+		response, err := b.permissions.GetGrant(b.request.Context(), &pb.GetGrantRequest{GrantId: change.GetGrantId()})
 		isListed := slices.ContainsFunc(issued.Grants, func(g *pb.Grant) bool { return g.GetGrantId() == change.GetGrantId() })
-		if err == nil && !isListed && p.IsRevocable(response.GetGrant()) {
+		if err == nil && !isListed && b.IsRevocable(response.GetGrant()) {
 			issued.Grants = append(issued.Grants, response.GetGrant())
 		}
 		return err
 	}
-	memberships, err := p.listDirectMemberships(change)
+	memberships, err := b.records.listDirectMemberships(change)
 	for _, m := range memberships {
 		if m.GetMembershipId() == cmp.Or(change.GetMembershipIds()...) {
 			issued.Memberships = append(issued.Memberships, m)

@@ -15,29 +15,29 @@ type accessRecords struct {
 }
 
 // fetchAccessRecords takes either a subject or a group.
-func (p *page) fetchAccessRecords(subject, group string) (result accessRecords, err error) {
+func (r recordReader) fetchAccessRecords(subject, group string) (result accessRecords, err error) {
 	if subject+group == "" {
 		return result, apierror.New(apierror.InvalidArgument, "the URL names no subject or group")
 	}
-	if result.Grants, err = p.listGrants(&pb.ListGrantsRequest{Subject: subject, Group: group}, maxListedCount); err != nil {
+	if result.Grants, err = r.listGrants(&pb.ListGrantsRequest{Subject: subject, Group: group}, maxListedCount); err != nil {
 		return result, err
 	}
-	result.Memberships, err = fetchList("", maxListedCount, p.newMembershipFetcher(&pb.ListMembershipsRequest{Subject: subject, Group: group}))
+	result.Memberships, err = fetchList("", maxListedCount, r.newMembershipFetcher(&pb.ListMembershipsRequest{Subject: subject, Group: group}))
 	return result, err
 }
 
 // listSuspendedSubjects returns none unless the caller is an auditor.
-func (p *page) listSuspendedSubjects() ([]string, error) {
-	if !p.GetAuthority().IsAuditor {
+func (r recordReader) listSuspendedSubjects() ([]string, error) {
+	if !r.GetAuthority().IsAuditor {
 		return nil, nil
 	}
-	return p.fetchSuspendedSubjects()
+	return r.fetchSuspendedSubjects()
 }
 
-func (p *page) fetchSuspendedSubjects() ([]string, error) {
+func (r recordReader) fetchSuspendedSubjects() ([]string, error) {
 	return fetchWholeList(func(pageToken string, pageSize uint32) ([]string, string, error) {
-		response, err := p.admin.ListSuspendedSubjects(
-			p.request.Context(),
+		response, err := r.admin.ListSuspendedSubjects(
+			r.request.Context(),
 			&pb.ListSuspendedSubjectsRequest{PageToken: pageToken, PageSize: pageSize},
 		)
 		return response.GetSubjects(), response.GetNextPageToken(), err
@@ -47,14 +47,14 @@ func (p *page) fetchSuspendedSubjects() ([]string, error) {
 var suspensionForm = formHandler{
 	isRemoval: true, summary: "Subject suspended.",
 	describeForm: func(p *page) (*form, error) {
-		view := p.newConfirmation(
+		view := p.forms.newConfirmation(
 			"Suspend this subject?",
 			"Its grants, delegations, memberships and requests end. Its credentials are refused until it is reinstated.",
 			"Suspend",
 			"subject",
 		)
-		err := p.addSubjectConsequences(view, "They apply again once it is reinstated.")
-		return view, cmp.Or(err, p.addDisabledEntitlements(view, p.GetField("subject")))
+		err := p.forms.addSubjectConsequences(view, "They apply again once it is reinstated.")
+		return view, cmp.Or(err, p.forms.addDisabledEntitlements(view, p.GetField("subject")))
 	},
 	runWrite: func(p *page, operationID string) (*pb.WriteResult, error) {
 		return p.admin.SuspendSubject(p.request.Context(),
@@ -64,16 +64,16 @@ var suspensionForm = formHandler{
 
 var reinstatementForm = formHandler{
 	describeOutcome: func(p *page, _ *pb.WriteResult) (notice, error) {
-		suspended, err := p.fetchSuspendedSubjects()
+		suspended, err := p.records.fetchSuspendedSubjects()
 		if slices.Contains(suspended, p.GetField("subject")) {
 			err = newUndoneError("the subject has been suspended again since. Send it again to end that suspension too.")
 		}
 		return notice{Text: "Subject reinstated."}, err
 	},
 	describeForm: func(p *page) (*form, error) {
-		view := p.newConfirmation("Reinstate this subject?",
+		view := p.forms.newConfirmation("Reinstate this subject?",
 			"Its credentials work again, so revoke a leaked one first. None of its own grants comes back.", "Reinstate", "subject")
-		return view, p.addAssignmentNote(view)
+		return view, p.forms.addAssignmentNote(view)
 	},
 	runWrite: func(p *page, operationID string) (*pb.WriteResult, error) {
 		return p.admin.ReinstateSubject(p.request.Context(),
@@ -84,14 +84,14 @@ var reinstatementForm = formHandler{
 var subjectRevocationForm = formHandler{
 	isRemoval: true, summary: "Grants revoked.",
 	describeForm: func(p *page) (*form, error) {
-		view := p.newConfirmation(
+		view := p.forms.newConfirmation(
 			"Revoke all grants of this subject?",
 			"Its memberships and what it has delegated end too. Its pending requests remain. "+
 				"It can still sign in and request access, unless you suspend it.",
 			"Revoke all",
 			"subject",
 		)
-		return view, p.addSubjectConsequences(view, "It can go on using them.")
+		return view, p.forms.addSubjectConsequences(view, "It can go on using them.")
 	},
 	runWrite: func(p *page, operationID string) (*pb.WriteResult, error) {
 		return p.permissions.RevokeSubject(p.request.Context(),

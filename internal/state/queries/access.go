@@ -8,7 +8,6 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
-	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/state/access"
 	"polaris.example/grantd/internal/wire"
 )
@@ -76,14 +75,4 @@ func (r *Reader) ListRevokedCertificates(
 	}
 	selected, nextToken, refusal := selectPage(r.summary.Access.ListRevokedSerialNumbers(), request, describeName)
 	return &pb.ListRevokedCertificatesResponse{SerialNumbers: selected, NextPageToken: nextToken}, r.finishQuery(0, refusal)
-}
-
-// resolveListedCaller returns the caller that a list is about: caller itself, or for an auditor
-// the subject in the request's field. The groups of that subject's credentials are unknown.
-func (r *Reader) resolveListedCaller(caller *wire.Caller, field, subject string) (*wire.Caller, *apierror.Error) {
-	if subject == "" || subject == caller.GetSubject() {
-		return caller, nil
-	}
-	return &wire.Caller{Subject: subject},
-		cmp.Or(model.ValidateSubject(field, subject), r.summary.Access.Authorize(caller, access.ListAsAnySubject, access.Cluster))
 }

@@ -6,7 +6,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "polaris.example/grantd/api/grantdv1"
-	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/state/access"
 	"polaris.example/grantd/internal/state/auditlog"
@@ -24,7 +23,7 @@ func (r *Reader) OpenAuditLog() *auditlog.Reader {
 
 // QueryAudit returns one page of audit events, newest first.
 func (r *Reader) QueryAudit(caller *wire.Caller, request *pb.QueryAuditRequest) (*pb.QueryAuditResponse, error) {
-	query, refusal := newAuditQuery(r.summary.Access, caller, r.excludeFormerUsers(caller, request))
+	query, refusal := newAuditQuery(r.summary.Access, caller, r.visibility.excludeFormerUsers(caller, request))
 	if refusal == nil && request.GetIncludeInherited() {
 		r.changedIndex, refusal = r.summary.Index, requireMember(query.Subject+request.GetGroup())
 	}
@@ -100,15 +99,4 @@ func (r *Reader) ExportAudit(caller *wire.Caller, request *pb.ExportAuditRequest
 		return nil, err
 	}
 	return response, nil
-}
-
-// excludeFormerUsers returns a request that starts after the last reuse of the caller's subject, unless the caller is an auditor.
-func (r *Reader) excludeFormerUsers(caller *wire.Caller, request *pb.QueryAuditRequest) *pb.QueryAuditRequest {
-	reusedAt := r.summary.Access.GetReuse(caller.GetSubject()).Time
-	if reusedAt == 0 || r.isAuditor(caller) || request.GetStartTime() != nil && model.TimeFromProto(request.StartTime) > reusedAt {
-		return request
-	}
-	limited := proto.CloneOf(request)
-	limited.StartTime = (reusedAt + 1).ToProto()
-	return limited
 }

@@ -8,7 +8,6 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model/apierror"
-	"polaris.example/grantd/internal/state/access"
 	"polaris.example/grantd/internal/state/entity"
 	"polaris.example/grantd/internal/state/metering"
 	"polaris.example/grantd/internal/wire"
@@ -17,7 +16,7 @@ import (
 // ListEntitlements returns one page of entitlements, sorted by name.
 func (r *Reader) ListEntitlements(caller *wire.Caller, request *pb.ListEntitlementsRequest) (*pb.ListEntitlementsResponse, error) {
 	pageSize, refusal := resolvePageSize(request.GetPageSize())
-	caller, denial := r.resolveListedCaller(caller, "subject", request.GetSubject())
+	caller, denial := r.visibility.resolveListedCaller(caller, "subject", request.GetSubject())
 	if request.GetSubject() != "" && request.GetScope() == pb.ListEntitlementsRequest_SCOPE_UNSPECIFIED {
 		refusal = apierror.NewInvalid("subject", "requires the scope REQUESTABLE or APPROVABLE")
 	}
@@ -31,7 +30,7 @@ func (r *Reader) ListEntitlements(caller *wire.Caller, request *pb.ListEntitleme
 			break
 		}
 		if candidate.Name > request.GetPageToken() && (request.GetEntitlement() == "" || candidate == selected) &&
-			r.isInScope(caller, candidate, request.GetScope()) {
+			r.visibility.isInScope(caller, candidate, request.GetScope()) {
 			matches = append(matches, candidate.Entitlement)
 		}
 	}
@@ -47,32 +46,9 @@ func (r *Reader) ListEntitlements(caller *wire.Caller, request *pb.ListEntitleme
 		pageBytes += match.SizeVT()
 		source := entity.Entitlement{Entitlement: match}
 		author := &wire.Caller{Subject: source.ResolveAuthor().GetSubject(), Groups: match.Issuer.GetGroups()}
-		if match.Issuer != nil && (r.summary.Access.IsSuspendedInAnyCase(author.Subject) || !r.coversParts(author, source)) {
+		if match.Issuer != nil && (r.summary.Access.IsSuspendedInAnyCase(author.Subject) || !r.visibility.coversParts(author, source)) {
 			response.Refusals[match.Name] = fmt.Sprintf("entitlement was defined by %q, which may no longer issue it", author.Subject)
 		}
 	}
 	return response, r.finishQuery(r.summary.Index, nil)
-}
-
-func (r *Reader) isInScope(caller *wire.Caller, candidate entity.Entitlement, scope pb.ListEntitlementsRequest_Scope) bool {
-	people := r.view.GetPersonTable()
-	isIncluded := func(getPrincipals func(entity.Entitlement, string) *pb.Principals) bool {
-		return r.view.Groups.IsPrincipalAtFloor(getPrincipals(candidate, caller.GetSubject()), caller)
-	}
-	switch scope {
-	case pb.ListEntitlementsRequest_REQUESTABLE:
-		return isIncluded(people.GetRequesters)
-	case pb.ListEntitlementsRequest_APPROVABLE:
-		return isIncluded(people.GetApprovers)
-	default:
-		return r.isAuditor(caller) || isIncluded(people.GetRequesters) || isIncluded(people.GetApprovers) ||
-			r.coversParts(caller, candidate)
-	}
-}
-
-// coversParts reports whether the issuer scopes of caller cover every part of candidate.
-func (r *Reader) coversParts(caller *wire.Caller, candidate entity.Entitlement) bool {
-	return !slices.ContainsFunc(candidate.ListParts(), func(part *pb.ResourceAccess) bool {
-		return !r.summary.Access.IsAuthorized(caller, access.ManageResource, entity.GetPartPattern(part))
-	})
 }

@@ -235,7 +235,13 @@ func hasEnded(reason pb.Reason) bool {
 func (e *explainer) explainCandidate(c candidate) *pb.ExplainedGrant {
 	notBefore, expiresAt := c.getStart(), c.getExpiry()
 	result := &pb.ExplainedGrant{
-		Chain: e.getVisibleChain(e.caller, c.Grant), Reason: c.reason, Path: convertPath(c.membership.Path), ExpiresAt: expiresAt.ToProto(),
+		Chain: e.visibility.getVisibleChain(
+			e.caller,
+			c.Grant,
+		),
+		Reason:    c.reason,
+		Path:      convertPath(c.membership.Path),
+		ExpiresAt: expiresAt.ToProto(),
 	}
 	if c.reason == pb.Reason_EXPIRED && expiresAt > getMaxFinalExpiry(e.Reader) {
 		result.Reason = pb.Reason_VALIDITY_UNCERTAIN
@@ -278,18 +284,4 @@ func (e *explainer) findEndedLink(c candidate) entity.Grant {
 		}
 	}
 	return c.Grant
-}
-
-// getVisibleChain returns g and, unless caller is an auditor, its ancestors only
-// up to the highest one that caller holds.
-func (r *Reader) getVisibleChain(caller *wire.Caller, g entity.Grant) []*pb.Grant {
-	var chain []*pb.Grant
-	visibleLength := 1
-	for link := range r.view.Grants.WalkChain(g) {
-		chain = append(chain, link.ToProto(r.observeGrant(link)))
-		if r.isAuditor(caller) || link.Subject == caller.GetSubject() {
-			visibleLength = len(chain)
-		}
-	}
-	return chain[:visibleLength]
 }

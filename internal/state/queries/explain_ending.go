@@ -30,7 +30,7 @@ func (e *explainer) findEnding(record entity.Grant, visibleLength int) *pb.Endin
 			return ending
 		}
 		ending := newEnding(pb.Ending_REVOCATION, revokedIndex, record.Revocation)
-		if record.RootOfGroup != "" && !e.isAuditor(e.caller) {
+		if record.RootOfGroup != "" && !e.visibility.isAuditor(e.caller) {
 			ending.Reason = ""
 		}
 		return describeLink(record, ending)
@@ -38,7 +38,7 @@ func (e *explainer) findEnding(record entity.Grant, visibleLength int) *pb.Endin
 	if sequence, index := e.snapshot.FindSubjectRevocation(record.ID); index == revokedIndex {
 		revocation := e.view.Grants.GetSubjectRevocation(sequence)
 		// The reason for offboarding someone is not for them or for a checker to read.
-		if !e.isAuditor(e.caller) {
+		if !e.visibility.isAuditor(e.caller) {
 			revocation.Reason = ""
 		}
 		return describeLink(record, newEnding(pb.Ending_HOLDER_REVOCATION, revokedIndex, revocation))

@@ -10,7 +10,6 @@ import (
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
-	"polaris.example/grantd/internal/state/access"
 	"polaris.example/grantd/internal/state/entity"
 	"polaris.example/grantd/internal/state/index"
 	"polaris.example/grantd/internal/state/keyspace"
@@ -54,7 +53,7 @@ func (r *Reader) ListGrants(caller *wire.Caller, request *pb.ListGrantsRequest) 
 	if refusal = cmp.Or(pageRefusal, refusal); refusal != nil {
 		return nil, r.finishQuery(0, refusal)
 	}
-	filter, refusal := r.authorizeFilter(caller, request)
+	filter, refusal := r.visibility.authorizeFilter(caller, request)
 	if refusal == nil && request.GetIncludeInherited() {
 		filter.grantees, refusal = r.listAncestors(filter.subject)
 	}
@@ -70,12 +69,12 @@ func (r *Reader) ListGrants(caller *wire.Caller, request *pb.ListGrantsRequest) 
 		}
 	}
 
-	if subject := caller.GetSubject(); !r.isAuditor(caller) {
+	if subject := caller.GetSubject(); !r.visibility.isAuditor(caller) {
 		filter.presentUser = subject
 	}
 	for g := range r.walkCandidates(filter, after) {
 		var listed *pb.Grant
-		isMatch := r.isInIssuerScope(g, filter.issuer)
+		isMatch := r.visibility.isInIssuerScope(g, filter.issuer)
 		if isMatch {
 			// A candidate that does not match counts too: its revocation may be why, and it may become the page token.
 			listed = g.ToProto(r.observeGrant(g))
@@ -144,33 +143,6 @@ func validateFilters(subject, resource string) (failure *apierror.Error) {
 	return failure
 }
 
-func (r *Reader) authorizeFilter(caller *wire.Caller, request *pb.ListGrantsRequest) (grantFilter, *apierror.Error) {
-	filter := grantFilter{
-		subject: entity.JoinGrantee(request.GetSubject(), request.GetGroup()), resource: request.GetResource(),
-		includeInactive: request.GetIncludeInactive(), coveredPath: request.GetCoveredPath(),
-		issuedBy: request.GetIssuer(),
-	}
-	switch {
-	case request.GetParentGrantId() != "":
-		isVisible := func(g entity.Grant) bool { return r.canReadGrant(caller, g) }
-		parent, refusal := r.view.Grants.FindPermittedGrant(caller, validation.ParentField, request.GetParentGrantId(), isVisible)
-		filter.parent = parent.ID
-		if refusal == nil && !r.view.Grants.CanSeeGrant(caller, parent) {
-			filter.delegator = caller
-		}
-		return filter, refusal
-	case r.isAuditor(caller), filter.subject == caller.GetSubject():
-	case request.GetGroup() != "" && r.canSeeGroupGrants(caller, request.GetGroup()):
-	case r.summary.Access.IsAuthorized(caller, access.ListIssuedGrants, access.Cluster) && !request.GetIncludeInherited(): // An issuer may not read memberships.
-		filter.issuer = caller
-	case filter.subject == "":
-		filter.subject = caller.GetSubject()
-	default:
-		return filter, r.summary.Access.Authorize(caller, access.ListAnyGrants, access.Cluster)
-	}
-	return filter, nil
-}
-
 // matchesFilter counts a suspended grant as active, so that an admin can review it before accepting it.
 func (r *Reader) matchesFilter(g entity.Grant, filter grantFilter) bool {
 	return r.view.Grants.IsRetained(g) && g.MemberOf == "" &&
@@ -190,12 +162,6 @@ func (r *Reader) matchesActions(snapshot *index.Snapshot, g entity.Grant, reques
 	hasSet := set == "" || slices.Contains(g.ActionSets, set) || slices.Contains(g.RequestedActionSets, set) ||
 		request.GetIncludeDerived() && r.hasActionThroughSet(snapshot, g, set)
 	return hasSet && (request.GetAction() == "" || snapshot.HasAction(g.ID, request.Action))
-}
-
-// isInIssuerScope takes grantFilter.issuer.
-func (r *Reader) isInIssuerScope(g entity.Grant, issuer *wire.Caller) bool {
-	return issuer == nil || g.Subject == issuer.GetSubject() ||
-		g.MemberOf == "" && r.summary.Access.IsAuthorized(issuer, access.ManageResource, g.GetPattern())
 }
 
 // walkCandidates yields, in ID order, a superset of the grants above after that
@@ -240,7 +206,7 @@ func (r *Reader) walkCandidates(filter grantFilter, after model.ID) iter.Seq[ent
 // GetGrant returns one grant, including an ended one that is still retained.
 func (r *Reader) GetGrant(caller *wire.Caller, request *pb.GetGrantRequest) (*pb.GetGrantResponse, error) {
 	found, refusal := r.view.Grants.FindPermittedGrant(caller, validation.GrantIDField, request.GetGrantId(), func(g entity.Grant) bool {
-		return r.canReadGrant(caller, g)
+		return r.visibility.canReadGrant(caller, g)
 	})
 	if refusal != nil {
 		return nil, r.finishQuery(0, refusal)

@@ -9,7 +9,6 @@ import (
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
-	"polaris.example/grantd/internal/state/access"
 	"polaris.example/grantd/internal/state/entity"
 	"polaris.example/grantd/internal/state/keyspace"
 	"polaris.example/grantd/internal/state/validation"
@@ -19,38 +18,13 @@ import (
 // maxSearchedGroupCount bounds the groups that one page examines for an administrator.
 const maxSearchedGroupCount = 250_000
 
-// canSeeGroupGrants accepts a group's administrators, and its members, who need a grant's ID to delegate it.
-func (r *Reader) canSeeGroupGrants(caller *wire.Caller, group string) bool {
-	r.changedIndex = r.summary.Index
-	_, isMember := r.view.Groups.FindPathAtFloor(caller.GetSubject(), group)
-	return isMember || r.view.Groups.IsAdministrator(caller, r.view.Groups.GetGroup(group))
-}
-
-// canReadGrant is CanSeeGrant, and also accepts the grants of the caller's groups.
-func (r *Reader) canReadGrant(caller *wire.Caller, g entity.Grant) bool {
-	_, group := g.SplitGrantee()
-	return r.view.Grants.CanSeeGrant(caller, g) || group != "" && r.canSeeGroupGrants(caller, group)
-}
-
-// authorizeGroupList returns the caller whose administered groups the request selects, or nil.
-func (r *Reader) authorizeGroupList(caller *wire.Caller, request *pb.ListGroupsRequest) (*wire.Caller, *apierror.Error) {
-	switch {
-	case request.GetAdministrator() != "":
-		return r.resolveListedCaller(caller, "administrator", request.Administrator)
-	case r.view.Groups.IsAdministrator(caller, r.view.Groups.GetGroup(request.GetGroup())):
-		return nil, nil
-	default:
-		return nil, r.summary.Access.Authorize(caller, access.ListAnyGroups, access.Cluster)
-	}
-}
-
 // ListGroups returns one page of groups, sorted by name.
 func (r *Reader) ListGroups(caller *wire.Caller, request *pb.ListGroupsRequest) (*pb.ListGroupsResponse, error) {
 	result, refusal := newPage[*pb.Group](request.GetPageSize())
 	if name := request.GetGroup(); name != "" {
 		refusal = cmp.Or(refusal, validation.ValidateStoredName(validation.GroupField, name))
 	}
-	administrator, denial := r.authorizeGroupList(caller, request)
+	administrator, denial := r.visibility.authorizeGroupList(caller, request)
 	if refusal = cmp.Or(refusal, denial); refusal != nil {
 		return nil, r.finishQuery(0, refusal)
 	}
@@ -98,7 +72,7 @@ func (r *Reader) newMembershipFilter(caller *wire.Caller, request *pb.ListMember
 		failure = apierror.NewInvalid(includeInheritedField, "cannot be combined with group; give subject or member_group")
 	case filter.group != "":
 		failure = cmp.Or(failure, validation.ValidateStoredName(validation.GroupField, filter.group))
-	case filter.issuer == "" && (request.GetIncludeInherited() || !r.isAuditor(caller)):
+	case filter.issuer == "" && (request.GetIncludeInherited() || !r.visibility.isAuditor(caller)):
 		filter.member = cmp.Or(filter.member, caller.GetSubject())
 	}
 	if token, isValid := request.GetPageToken(), false; token != "" {
@@ -115,26 +89,6 @@ func (f membershipFilter) matchesRecord(g entity.Grant) bool {
 	return g.MemberOf != "" && (f.member == "" || g.Subject == f.member || slices.Contains(f.ancestors, g.Subject)) &&
 		(f.group == "" || g.MemberOf == f.group) && (f.issuer == "" || g.Issuer == f.issuer) &&
 		strings.Contains(strings.ToLower(subject+memberGroup), f.memberText)
-}
-
-// canListMemberships reports whether caller may read the memberships of member, a result of JoinGrantee, in group. Either may be empty.
-func (r *Reader) canListMemberships(caller *wire.Caller, member, group string) bool {
-	memberGroup, isGroup := model.ParseGroupKey(member)
-	return member == caller.GetSubject() || r.isAuditor(caller) ||
-		member+group != "" && r.summary.Access.IsAuthorized(caller, access.ListFilteredMemberships, access.Cluster) ||
-		r.view.Groups.IsAdministrator(
-			caller,
-			r.view.Groups.GetGroup(group),
-		) || isGroup && r.view.Groups.IsAdministrator(caller, r.view.Groups.GetGroup(memberGroup))
-}
-
-// authorizeMembershipList also lets a member list what its group inherits, which is a part of what it inherits itself.
-func (r *Reader) authorizeMembershipList(caller *wire.Caller, request *pb.ListMembershipsRequest, filter membershipFilter) *apierror.Error {
-	if r.canListMemberships(caller, filter.member, filter.group) ||
-		request.GetIncludeInherited() && request.GetMemberGroup() != "" && r.canSeeGroupGrants(caller, request.MemberGroup) {
-		return nil
-	}
-	return r.summary.Access.Authorize(caller, access.ListAnyMemberships, access.Cluster)
 }
 
 // walkMembershipCandidates yields, in ID order, a superset of the memberships that match filter.
@@ -157,7 +111,7 @@ func (r *Reader) walkMembershipCandidates(filter membershipFilter, includeInacti
 func (r *Reader) resolveMembershipFilter(caller *wire.Caller, request *pb.ListMembershipsRequest) (membershipFilter, *apierror.Error) {
 	filter, refusal := r.newMembershipFilter(caller, request)
 	if refusal == nil {
-		refusal = r.authorizeMembershipList(caller, request, filter)
+		refusal = r.visibility.authorizeMembershipList(caller, request, filter)
 	}
 	switch {
 	case refusal != nil:
@@ -189,7 +143,7 @@ func (r *Reader) ListMemberships(caller *wire.Caller, request *pb.ListMembership
 			membership = g.ToMembership(getEndIndex(r.view.Grants.GetRevokedIndex(g.ID), group))
 			isMatch = request.GetIncludeInactive() || membership.RevokedIndex == 0 && g.GetValidity().ExpiresAt > r.summary.Floor
 		}
-		if isMatch && request.GetIncludeInherited() && !r.canListMemberships(caller, g.Subject, g.MemberOf) {
+		if isMatch && request.GetIncludeInherited() && !r.visibility.canListMemberships(caller, g.Subject, g.MemberOf) {
 			membership.Issuer, membership.Reason = "", ""
 		}
 		if !result.addCandidate(membership, entity.MembershipIDKind.FormatID(g.ID), isMatch) {

@@ -2,12 +2,10 @@ package queries
 
 import (
 	"polaris.example/grantd/internal/model/apierror"
-	"polaris.example/grantd/internal/state/access"
 	"polaris.example/grantd/internal/state/auditlog"
 	"polaris.example/grantd/internal/state/entity"
 	"polaris.example/grantd/internal/state/feed"
 	"polaris.example/grantd/internal/state/tables"
-	"polaris.example/grantd/internal/wire"
 )
 
 // Reader answers queries from a snapshot. It belongs to one goroutine. Its
@@ -21,11 +19,14 @@ type Reader struct {
 	// changedIndex is the highest index that an answer so far depends on; 0 before the first.
 	changedIndex      uint64
 	awaitsFinalExpiry bool
+	visibility        visibilityRules
 }
 
 // NewReader returns a Reader that owns snapshot. archive has the audit records that have left the state.
 func NewReader(snapshot *tables.Snapshot, archive auditlog.Archive, histories *auditlog.InheritanceCache) *Reader {
-	return &Reader{view: snapshot, summary: snapshot.Summary, archive: snapshot.Meter.WrapArchive(archive), histories: histories}
+	r := &Reader{view: snapshot, summary: snapshot.Summary, archive: snapshot.Meter.WrapArchive(archive), histories: histories}
+	r.visibility = visibilityRules{r}
+	return r
 }
 
 // RecordCheckIndex passes recorder the writes that build the check index of the reader's state.
@@ -73,10 +74,6 @@ func (r *Reader) observeGrant(g entity.Grant) uint64 {
 	revokedIndex := r.view.Grants.GetRevokedIndex(g.ID)
 	r.changedIndex = max(r.changedIndex, g.ID.GetIndex(), g.RenewedIndex, revokedIndex)
 	return revokedIndex
-}
-
-func (r *Reader) isAuditor(caller *wire.Caller) bool {
-	return r.summary.Access.IsAuthorized(caller, access.ReadAnyRecord, access.Cluster)
 }
 
 // SetYield makes the queries of r call yield after each slice of their work. yield may block. If it returns an error, so does the query.

@@ -14,14 +14,6 @@ import (
 	"polaris.example/grantd/internal/wire"
 )
 
-// redactRequest returns what caller may read of a request that is visible to it.
-func (r *Reader) redactRequest(caller *wire.Caller, q entity.Request) *pb.AccessRequest {
-	if r.isAuditor(caller) {
-		return q.AccessRequest
-	}
-	return entity.HideSuspensionReason(q.AccessRequest)
-}
-
 // addMembershipEnd sets membership_expires_at, in memory.
 func (r *Reader) addMembershipEnd(q entity.Request) {
 	if q.GetState() == pb.AccessRequest_PENDING {
@@ -45,7 +37,7 @@ func (r *Reader) GetRequest(caller *wire.Caller, request *pb.GetRequestRequest) 
 	if err := r.finishQuery(r.summary.Index, refusal); err != nil {
 		return nil, err
 	}
-	return &pb.GetRequestResponse{Request: r.redactRequest(caller, found)}, nil
+	return &pb.GetRequestResponse{Request: r.visibility.redactRequest(caller, found)}, nil
 }
 
 // ListRequests returns one page of access requests in creation order.
@@ -61,7 +53,7 @@ func (r *Reader) ListRequests(caller *wire.Caller, request *pb.ListRequestsReque
 			refusal = apierror.NewInvalid("subject", "cannot be combined with the scope ALL")
 		}
 	}
-	listed, denial := r.resolveListedCaller(caller, "subject", request.GetSubject())
+	listed, denial := r.visibility.resolveListedCaller(caller, "subject", request.GetSubject())
 	if refusal = cmp.Or(refusal, denial); refusal != nil {
 		return nil, r.finishQuery(0, refusal)
 	}
@@ -71,7 +63,7 @@ func (r *Reader) ListRequests(caller *wire.Caller, request *pb.ListRequestsReque
 		q, exists := r.view.Requests.FindRequest(id)
 		r.hideVoidApprovals(q)
 		r.addMembershipEnd(q)
-		if !result.addCandidate(r.redactRequest(caller, q), entity.RequestIDKind.FormatID(id), exists && isInScope(q)) {
+		if !result.addCandidate(r.visibility.redactRequest(caller, q), entity.RequestIDKind.FormatID(id), exists && isInScope(q)) {
 			break
 		}
 	}

@@ -1,0 +1,172 @@
+package queries
+
+import (
+	"cmp"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/state/access"
+	"polaris.example/grantd/internal/state/entity"
+	"polaris.example/grantd/internal/state/validation"
+	"polaris.example/grantd/internal/wire"
+)
+
+// visibilityRules decides which records a caller may read, from its roles and from its relation to each record.
+type visibilityRules struct{ *Reader }
+
+func (v visibilityRules) isAuditor(caller *wire.Caller) bool {
+	return v.summary.Access.IsAuthorized(caller, access.ReadAnyRecord, access.Cluster)
+}
+
+// resolveListedCaller returns the caller that a list is about: caller itself, or for an auditor
+// the subject in the request's field. The groups of that subject's credentials are unknown.
+func (v visibilityRules) resolveListedCaller(caller *wire.Caller, field, subject string) (*wire.Caller, *apierror.Error) {
+	if subject == "" || subject == caller.GetSubject() {
+		return caller, nil
+	}
+	return &wire.Caller{Subject: subject},
+		cmp.Or(model.ValidateSubject(field, subject), v.summary.Access.Authorize(caller, access.ListAsAnySubject, access.Cluster))
+}
+
+func (v visibilityRules) authorizeFilter(caller *wire.Caller, request *pb.ListGrantsRequest) (grantFilter, *apierror.Error) {
+	filter := grantFilter{
+		subject: entity.JoinGrantee(request.GetSubject(), request.GetGroup()), resource: request.GetResource(),
+		includeInactive: request.GetIncludeInactive(), coveredPath: request.GetCoveredPath(),
+		issuedBy: request.GetIssuer(),
+	}
+	switch {
+	case request.GetParentGrantId() != "":
+		isVisible := func(g entity.Grant) bool { return v.canReadGrant(caller, g) }
+		parent, refusal := v.view.Grants.FindPermittedGrant(caller, validation.ParentField, request.GetParentGrantId(), isVisible)
+		filter.parent = parent.ID
+		if refusal == nil && !v.view.Grants.CanSeeGrant(caller, parent) {
+			filter.delegator = caller
+		}
+		return filter, refusal
+	case v.isAuditor(caller), filter.subject == caller.GetSubject():
+	case request.GetGroup() != "" && v.canSeeGroupGrants(caller, request.GetGroup()):
+	case v.summary.Access.IsAuthorized(caller, access.ListIssuedGrants, access.Cluster) && !request.GetIncludeInherited():
+		// An issuer may not read memberships, which inherited grants would reveal.
+		filter.issuer = caller
+	case filter.subject == "":
+		filter.subject = caller.GetSubject()
+	default:
+		return filter, v.summary.Access.Authorize(caller, access.ListAnyGrants, access.Cluster)
+	}
+	return filter, nil
+}
+
+// isInIssuerScope takes grantFilter.issuer.
+func (v visibilityRules) isInIssuerScope(g entity.Grant, issuer *wire.Caller) bool {
+	return issuer == nil || g.Subject == issuer.GetSubject() ||
+		g.MemberOf == "" && v.summary.Access.IsAuthorized(issuer, access.ManageResource, g.GetPattern())
+}
+
+// canSeeGroupGrants accepts a group's administrators, and its members, who need a grant's ID to delegate it.
+func (v visibilityRules) canSeeGroupGrants(caller *wire.Caller, group string) bool {
+	v.changedIndex = v.summary.Index
+	_, isMember := v.view.Groups.FindPathAtFloor(caller.GetSubject(), group)
+	return isMember || v.view.Groups.IsAdministrator(caller, v.view.Groups.GetGroup(group))
+}
+
+// canReadGrant is CanSeeGrant, and also accepts the grants of the caller's groups.
+func (v visibilityRules) canReadGrant(caller *wire.Caller, g entity.Grant) bool {
+	_, group := g.SplitGrantee()
+	return v.view.Grants.CanSeeGrant(caller, g) || group != "" && v.canSeeGroupGrants(caller, group)
+}
+
+// getVisibleChain returns g and, unless caller is an auditor, its ancestors only
+// up to the highest one that caller holds.
+func (v visibilityRules) getVisibleChain(caller *wire.Caller, g entity.Grant) []*pb.Grant {
+	var chain []*pb.Grant
+	visibleLength := 1
+	for link := range v.view.Grants.WalkChain(g) {
+		chain = append(chain, link.ToProto(v.observeGrant(link)))
+		if v.isAuditor(caller) || link.Subject == caller.GetSubject() {
+			visibleLength = len(chain)
+		}
+	}
+	return chain[:visibleLength]
+}
+
+// authorizeGroupList returns the caller whose administered groups the request selects, or nil.
+func (v visibilityRules) authorizeGroupList(caller *wire.Caller, request *pb.ListGroupsRequest) (*wire.Caller, *apierror.Error) {
+	switch {
+	case request.GetAdministrator() != "":
+		return v.resolveListedCaller(caller, "administrator", request.Administrator)
+	case v.view.Groups.IsAdministrator(caller, v.view.Groups.GetGroup(request.GetGroup())):
+		return nil, nil
+	default:
+		return nil, v.summary.Access.Authorize(caller, access.ListAnyGroups, access.Cluster)
+	}
+}
+
+// canListMemberships reports whether caller may read the memberships of member, a result of JoinGrantee, in group. Either may be empty.
+func (v visibilityRules) canListMemberships(caller *wire.Caller, member, group string) bool {
+	memberGroup, isGroup := model.ParseGroupKey(member)
+	return member == caller.GetSubject() || v.isAuditor(caller) ||
+		member+group != "" && v.summary.Access.IsAuthorized(caller, access.ListFilteredMemberships, access.Cluster) ||
+		v.view.Groups.IsAdministrator(
+			caller,
+			v.view.Groups.GetGroup(group),
+		) || isGroup && v.view.Groups.IsAdministrator(caller, v.view.Groups.GetGroup(memberGroup))
+}
+
+// authorizeMembershipList also lets a member list what its group inherits, which is a part of what it inherits itself.
+func (v visibilityRules) authorizeMembershipList(
+	caller *wire.Caller,
+	request *pb.ListMembershipsRequest,
+	filter membershipFilter,
+) *apierror.Error {
+	if v.canListMemberships(caller, filter.member, filter.group) ||
+		request.GetIncludeInherited() && request.GetMemberGroup() != "" && v.canSeeGroupGrants(caller, request.MemberGroup) {
+		return nil
+	}
+	return v.summary.Access.Authorize(caller, access.ListAnyMemberships, access.Cluster)
+}
+
+func (v visibilityRules) isInScope(caller *wire.Caller, candidate entity.Entitlement, scope pb.ListEntitlementsRequest_Scope) bool {
+	people := v.view.GetPersonTable()
+	isIncluded := func(getPrincipals func(entity.Entitlement, string) *pb.Principals) bool {
+		return v.view.Groups.IsPrincipalAtFloor(getPrincipals(candidate, caller.GetSubject()), caller)
+	}
+	switch scope {
+	case pb.ListEntitlementsRequest_REQUESTABLE:
+		return isIncluded(people.GetRequesters)
+	case pb.ListEntitlementsRequest_APPROVABLE:
+		return isIncluded(people.GetApprovers)
+	default:
+		return v.isAuditor(caller) || isIncluded(people.GetRequesters) || isIncluded(people.GetApprovers) ||
+			v.coversParts(caller, candidate)
+	}
+}
+
+// coversParts reports whether the issuer scopes of caller cover every part of candidate.
+func (v visibilityRules) coversParts(caller *wire.Caller, candidate entity.Entitlement) bool {
+	return !slices.ContainsFunc(candidate.ListParts(), func(part *pb.ResourceAccess) bool {
+		return !v.summary.Access.IsAuthorized(caller, access.ManageResource, entity.GetPartPattern(part))
+	})
+}
+
+// redactRequest returns what caller may read of a request that is visible to it.
+func (v visibilityRules) redactRequest(caller *wire.Caller, q entity.Request) *pb.AccessRequest {
+	if v.isAuditor(caller) {
+		return q.AccessRequest
+	}
+	return entity.HideSuspensionReason(q.AccessRequest)
+}
+
+// excludeFormerUsers returns a request that starts after the last reuse of the caller's subject, unless the caller is an auditor.
+func (v visibilityRules) excludeFormerUsers(caller *wire.Caller, request *pb.QueryAuditRequest) *pb.QueryAuditRequest {
+	reusedAt := v.summary.Access.GetReuse(caller.GetSubject()).Time
+	if reusedAt == 0 || v.isAuditor(caller) || request.GetStartTime() != nil && model.TimeFromProto(request.StartTime) > reusedAt {
+		return request
+	}
+	limited := proto.CloneOf(request)
+	limited.StartTime = (reusedAt + 1).ToProto()
+	return limited
+}
