@@ -95,11 +95,12 @@ func TestQueriesOfOneCallShareABudget(t *testing.T) {
 	expensive := model.Query{Subject: "user:wide", Action: "read", Resource: "storage/wiki"}
 	var changes changeList
 	recorder := feed.NewRecorder(&changes)
+	permission := model.Permission{Resource: expensive.Resource, Actions: []string{expensive.Action}}
 	for number := range groupCount {
 		name := strconv.Itoa(number)
 		for position, record := range []model.Record{
 			{Subject: expensive.Subject, MemberOf: "team" + name},
-			{Subject: model.GetGroupKey("holder" + name), Permission: model.Permission{Resource: expensive.Resource, Actions: []string{expensive.Action}}},
+			{Subject: model.GetGroupKey("holder" + name), Permission: permission},
 		} {
 			record.ID, record.ExpiresAt = model.NewID(uint64(1+number), position, [16]byte{}), model.Time(time.Hour)
 			recorder.Add(record)
