@@ -3,7 +3,7 @@
 Each entry is the history of one decision: the problem, the options with their measurements, the wrong guesses and the choice.
 The [glossary](../docs/glossary.md) defines the terms. An entry's figures, names and limits are from the time of writing. The current figures are in [docs/performance.md](../docs/performance.md).
 
-`decisions/` and `measurements/` are indexed below. `bugs/` has [its own index](bugs/README.md). Older entries call versions 0.1.0, 0.2.0 and 0.3.0 the first, second and third release.
+[targets.md](targets.md) has the state of the current targets. `decisions/` and `measurements/` are indexed below. `bugs/` has [its own index](bugs/README.md). Older entries call versions 0.1.0, 0.2.0 and 0.3.0 the first, second and third release.
 
 | Area | Entry | Question |
 |---|---|---|

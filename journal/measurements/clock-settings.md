@@ -35,3 +35,14 @@ Of the failed JSON checks, 929,402 were `UNREACHABLE` and 270,710 were late. Tha
 It also had a flaw: `--grants 300000` scales the clients down to 500, and each JSON client opens at most four HTTP/1.1 connections. At 40,000 checks/s and about 41 ms a check,
 1,640 of those 2,000 connections are busy on average, so a slightly higher latency makes the clients' queues grow without bound.
 The run therefore does not show whether the replicas can sustain JSON. Repeat it with `--connections 5000`.
+
+## JSON with more connections
+
+Commit de450a5, on 32 shared cores, with `--interface json --connections 5000 --grants 20000 --duration 15s`. One run each; the generator used 11.5 cores.
+
+| Setting | Checks | Failed | Worst p99, ms | CPU per check, µs | Generator lateness p99, ms |
+|---|---|---|---|---|---|
+| `may-freeze` | 599,878 | 4 | 73.7 | 119 to 127 | 3.5 |
+| `continuous` | 600,098 | 0 | 3.1 | 90 to 94 | 1.0 |
+
+Without `--connections`, both settings failed over 90% of their checks, and the generator was 77 to 156 ms late. The collapse therefore came from the scaled-down clients.

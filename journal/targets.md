@@ -1,0 +1,41 @@
+# State of the targets
+
+The targets of version 0.5.0, and how far each is met. Figures are medians of three 240 s runs at 3M grants unless a row says otherwise.
+
+## Speed
+
+| Target | State |
+|---|---|
+| `polaris` no worse than 0.4.0 | **Not compared in one run.** At 66df389: p99 0.94 ms and 96 µs per check. Version 0.4.0 on another machine: 0.99 ms and 91 µs. Compare first. |
+| `polaris --may-freeze`: no failed check, also at twice the load | Met through the SDK. Twice the load and gRPC had one 30 s run each, at 300,000 grants. |
+| The same through JSON | **Missed.** 4 of 599,878 failed in one short run on a busy machine. |
+| The same: p99 55 ms | **Missed.** 53, 69 and 60 ms, at 1%, 25% and 17% steal. See [clock-settings](measurements/clock-settings.md). |
+| The same: 1.2 times the CPU of `polaris` | **Missed.** 1.26 by the medians, and 1.18 in the one quiet pair |
+| `polaris-vm`, `global` and their faults | The workloads exist, and run with five voters and no confirmer. Six voters and confirmation are not built. `global` has run only at scale 0.003 or less. |
+| Writes, recovery, overload, the one-hour soak, leases at 400 ms | Not begun |
+
+## Correctness
+
+| Target | State |
+|---|---|
+| No memory image within the fault model allows a revoked grant | Three cases are fixed, and `TestImageLinkSeeds` finds each without its fix. The round's nonce has 28 bits, and its source on ARM is unmeasured. |
+| Sessions in the server; 20,000 survive the loss of a site at full load | Built. Shown at 4,000 checks/s. |
+| A restore from the archived log has the lost cluster's digest | Met, over four seeded histories and once on real processes |
+| One record of nodes, keys and authorities | Built. JSON clients, and an SDK before its first fetch, still trust a replaced server key. |
+| People | Built. A certificate and a sign-in are one person only after `person link`. |
+| The history checker reports no violation under both settings | No wrong check, lost write or session in 1.9M checks and 482 faults. It reported 150 other findings: 119 from `all_actions` during an upgrade, fixed since; 23 gaps on overloaded cores; 6 that its model lacks; 2 expired cursors. |
+| Open | The rows under "Open bugs" in [the known issues](../docs/known-issues.md), and two versions of an entry after reboots. Only some have an expected-failure test. |
+| 100,000 seeds | Not run |
+
+## Structure
+
+| Target | State |
+|---|---|
+| One format, with fixtures that guard each old rule | Met, except that the old branches stay in the features' code, behind named rules. Format 5 has no frozen fixture until it is final. |
+| `protocol.Node` split; one fault model; one proof type; sync leases behind an interface | Met. The clock's steps have no enum yet, and `raftMember` still points to `Node`. [node-split](decisions/node-split.md) lists what six voters need. |
+| One representation of a grant; one authorization function | Met |
+| No type with over about 50 methods | A test enforces 55. `client.Client`, which mirrors the API, and test types are exempt. |
+| Tests by behavior | Partly: the simulator's and the SDK's. The history checker takes a grant's path for replaceable whenever `membership_ids` is empty, which is now so for all requested grants. |
+| The manual | The README, known issues, changelog and figures are rewritten. `docs/contributing` is not, and no independent reader has tried the guide to cloud VMs. |
+
+Policy (deny rules, conditions, tenants) and the clients (Helm, other systems, SDKs) are not begun.
