@@ -38,6 +38,9 @@ func TestOpenAPIDocumentMatchesSchemaAndRoutes(t *testing.T) {
 	const hint = "; run: cd tools && go tool buf generate"
 	protoregistry.GlobalFiles.RangeFilesByPackage("grantd.v1", func(file protoreflect.FileDescriptor) bool {
 		for _, service := range listDescriptors(file.Services()) {
+			if service.Name() == "BackupService" {
+				continue // It has no JSON form.
+			}
 			for _, method := range listDescriptors(service.Methods()) {
 				if !method.IsStreamingClient() && !method.IsStreamingServer() {
 					declared = append(declared, string(method.Name()))
