@@ -25,6 +25,8 @@ The targets of version 0.5.0, and how far each is met. Figures are medians of th
 | People | Built. A certificate and a sign-in are one person only after `person link`. |
 | The history checker reports no violation under both settings | No wrong check, lost write or session in 1.9M checks and 482 faults. It reported 150 other findings: 119 from `all_actions` during an upgrade, fixed since; 23 gaps on overloaded cores; 6 that its model lacks; 2 expired cursors. |
 | Open | The rows under "Open bugs" in [the known issues](../docs/known-issues.md), and two versions of an entry after reboots. Only some have an expected-failure test. |
+| Requested access survives a move between teams | **Partly.** It is revoked if the remaining membership ends before the grant. `replacePath` should shorten the grant instead. No test records that yet. |
+| An independent tester has tried each fix | **Not** the authorization table, the console's fixes, paging, or sessions through an agent and the middleware. The fixes of people got only a rerun of their scripts. |
 | 100,000 seeds | Not run |
 
 ## Structure

@@ -68,3 +68,8 @@ In the first version, the serial passes, mostly building the model of the writes
 Scripted histories cover each kind of violation and the legal history closest to it. A brute-force
 reference service generates 600 overlapping legal histories with up to 60% unknown writes, and all
 must pass. In 100 more, one answer is replaced by each other reason, and all must fail.
+
+## A retry across the upgrade from version 0.1.0
+
+The stop-and-start upgrade from 0.1.0 failed once in two CI runs: 0.1.0 acknowledged a revoke, and its retry after the upgrade had the same index and floor, plus a `removal`.
+That version has no such field, and the answering replica derives it, so the stored outcome was unchanged. A history that begins on 0.1.0 now compares every field but that one.

@@ -19,6 +19,7 @@ import (
 	"polaris.example/grantd/internal/dev/history"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/ops/deployment"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/test/harness"
 )
 
@@ -63,9 +64,11 @@ type recorder struct {
 }
 
 func newRecorder(t *testing.T, cluster *devcluster.Cluster) *recorder {
+	status, err := cluster.GetStatus(t.Context(), voters[0])
+	lacksRemovalReports := err == nil && status.GetReady() && status.GetClusterFormat() < uint32(migration.Format2)
 	r := &recorder{
 		t:                 t,
-		history:           history.New(history.Options{ClockError: clockError}),
+		history:           history.New(history.Options{ClockError: clockError, LacksRemovalReports: lacksRemovalReports}),
 		sdksByNode:        map[string]*client.Client{},
 		proxiedSDKsByNode: map[string]*client.Client{},
 	}

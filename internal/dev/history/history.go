@@ -83,6 +83,9 @@ type Options struct {
 	ClockError time.Duration
 	// MaxUncertainty is the cluster's max_clock_uncertainty. The default is 500 ms.
 	MaxUncertainty time.Duration
+	// LacksRemovalReports is true if the history begins on version 0.1.0, whose results have no WriteResult.removal.
+	// A later version adds that field to the result of a retry, so only the other fields are compared.
+	LacksRemovalReports bool
 }
 
 // History is an append-only record. The Record methods are safe for concurrent

@@ -21,6 +21,9 @@ func (c *checker) readOperations() {
 	operations := map[operationKey]*operation{}
 	c.history.writes.scanRecords(func(input *decoder) {
 		write := input.readWrite()
+		if c.history.options.LacksRemovalReports {
+			write.Result.Removal = nil
+		}
 		attempt := newOperation(&write)
 		if attempt.outcome == succeeded {
 			c.addFloorOfWrite(&write)
