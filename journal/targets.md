@@ -9,8 +9,8 @@ The targets of version 0.5.0, and how far each is met. Figures are medians of th
 | `polaris` no worse than 0.4.0 | **Not compared in one run.** At 66df389: p99 0.94 ms and 96 µs per check. Version 0.4.0 on another machine: 0.99 ms and 91 µs. Compare first. |
 | `polaris --may-freeze`: no failed check, also at twice the load | Met through the SDK. Twice the load and gRPC had one 30 s run each, at 300,000 grants. |
 | The same through JSON | **Missed.** 4 of 599,878 failed in one short run on a busy machine. |
-| The same: p99 55 ms | **Missed.** 53, 69 and 60 ms, at 1%, 25% and 17% steal. See [clock-settings](measurements/clock-settings.md). |
-| The same: 1.2 times the CPU of `polaris` | **Missed.** 1.26 by the medians, and 1.18 in the one quiet pair |
+| The same: p99 55 ms | Met on a quiet machine: 51.2 to 51.7 ms. An earlier commit had 53, 69 and 60 ms, at 1%, 25% and 17% steal. See [clock-settings](measurements/clock-settings.md). |
+| The same: 1.2 times the CPU of `polaris` | **Not shown.** 1.26 by the medians of the noisy runs, and 1.18 in their one quiet pair. The quiet runs took 101 µs, with no `continuous` run beside them. |
 | `polaris-vm`, `global` and their faults | The workloads exist, and run with five voters and no confirmer. Six voters and confirmation are not built. `global` has run only at scale 0.003 or less. |
 | Writes, recovery, overload, the one-hour soak, leases at 400 ms | Not begun |
 

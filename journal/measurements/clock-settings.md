@@ -46,3 +46,19 @@ Commit de450a5, on 32 shared cores, with `--interface json --connections 5000 --
 | `continuous` | 600,098 | 0 | 3.1 | 90 to 94 | 1.0 |
 
 Without `--connections`, both settings failed over 90% of their checks, and the generator was 77 to 156 ms late. The collapse therefore came from the scaled-down clients.
+
+## `may-freeze` against version 0.4.0
+
+Commit de450a5 and version 0.4.0 ran alternately on a quiet 32-core machine, with the generator of de450a5: `--workload polaris --duration 240s --may-freeze`.
+Each run had 9.6M checks, and none had a violation or a failed write. Latencies are those of the worst site, in milliseconds.
+
+| Run | Version | Failed checks | p50 | p99 | p99.9 | Revoke p99 | CPU per check, µs | Peak RSS, MiB | Steal |
+|---|---|---|---|---|---|---|---|---|---|
+| 1 | 0.4.0 | 99.77% | failed | failed | failed | 243.7 | 241.9 | 1,182 | 3.97% |
+| 1 | de450a5 | 0 | 46.6 | 51.2 | 58.4 | 147.5 | 100.7 | 1,006 | 0.21% |
+| 2 | 0.4.0 | 99.65% | failed | failed | failed | 231.4 | 244.3 | 1,155 | 1.89% |
+| 2 | de450a5 | 0 | 46.6 | 51.7 | 58.4 | 147.5 | 107.2 | 1,032 | 0.15% |
+| 3 | 0.4.0 | 99.47% | failed | failed | failed | 208.9 | 245.8 | 1,138 | 0.05% |
+| 3 | de450a5 | 0 | 46.6 | 51.7 | 58.9 | 147.5 | 101.0 | 1,020 | 0.38% |
+
+The manual keeps the earlier, noisier runs, because only those compare both settings on one machine.
