@@ -72,4 +72,4 @@ must pass. In 100 more, one answer is replaced by each other reason, and all mus
 ## A retry across the upgrade from version 0.1.0
 
 The stop-and-start upgrade from 0.1.0 failed once in two CI runs: 0.1.0 acknowledged a revoke, and its retry after the upgrade had the same index and floor, plus a `removal`.
-That version has no such field, and the answering replica derives it, so the stored outcome was unchanged. A history that begins on 0.1.0 now compares every field but that one.
+That version has no such field, and the answering replica derives it, so the stored outcome was unchanged. A history that begins on 0.1.0 now compares that field from the first result that has it. The first fix ignored the field altogether, which an independent model found weaker than necessary.

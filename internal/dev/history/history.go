@@ -84,7 +84,7 @@ type Options struct {
 	// MaxUncertainty is the cluster's max_clock_uncertainty. The default is 500 ms.
 	MaxUncertainty time.Duration
 	// LacksRemovalReports is true if the history begins on version 0.1.0, whose results have no WriteResult.removal.
-	// A later version adds that field to the result of a retry, so only the other fields are compared.
+	// A later version adds that field to the result of a retry, so it is compared from the first result that has it.
 	LacksRemovalReports bool
 }
 

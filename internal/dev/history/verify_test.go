@@ -391,3 +391,15 @@ func TestRetryRepeatsTheRemoval(t *testing.T) {
 		t.Errorf("violations = %v, expected one RetryMismatch", report.CountByKind)
 	}
 }
+
+func TestRetryAcrossTheUpgradeFromVersion010MayOnlyAddTheRemoval(t *testing.T) {
+	for lastRemoval, expectedCount := range map[*pb.Removal]int64{{Matched: true}: 0, {GrantCount: 1}: 1, nil: 1} {
+		s := newScenario()
+		revoke := s.addRevoke(s.addGrant("alice", "docs"))
+		s.addRetry(revoke).Result.Removal = &pb.Removal{Matched: true}
+		s.addRetry(revoke).Result.Removal = lastRemoval
+		if report := s.newHistory(Options{LacksRemovalReports: true}).Verify(); report.CountByKind[RetryMismatch] != expectedCount {
+			t.Errorf("violations with the removal %v = %v, expected %d of RetryMismatch", lastRemoval, report.CountByKind, expectedCount)
+		}
+	}
+}

@@ -8,6 +8,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model/apierror"
 )
@@ -19,8 +21,10 @@ type operationKey struct{ caller, id string }
 // readOperations groups the recorded attempts into operations, and checks P5.
 func (c *checker) readOperations() {
 	operations := map[operationKey]*operation{}
+	firstRemovals := map[operationKey]*pb.Removal{}
 	c.history.writes.scanRecords(func(input *decoder) {
 		write := input.readWrite()
+		removal := write.Result.GetRemoval()
 		if c.history.options.LacksRemovalReports {
 			write.Result.Removal = nil
 		}
@@ -30,6 +34,13 @@ func (c *checker) readOperations() {
 			c.verifyWriteResult(&write, attempt)
 		}
 		key := operationKey{attempt.caller, attempt.id}
+		if c.history.options.LacksRemovalReports && attempt.outcome == succeeded {
+			if first := firstRemovals[key]; first == nil {
+				firstRemovals[key] = proto.CloneOf(removal)
+			} else if !proto.Equal(first, removal) {
+				c.addViolation(RetryMismatch, "one operation ID has two removal reports", &write, operations[key])
+			}
+		}
 		var original *operation
 		for other := operations[key]; other != nil; other = other.variant {
 			isRetry := other.requestHash == attempt.requestHash
