@@ -19,7 +19,7 @@ The targets of version 0.5.0, and how far each is met. Figures are medians of th
 | Target | State |
 |---|---|
 | No memory image within the fault model allows a revoked grant | Three cases are fixed, and `TestImageLinkSeeds` finds each without its fix. The round's nonce has 28 bits, and its source on ARM is unmeasured. |
-| Sessions in the server; 20,000 survive the loss of a site at full load | Built. Shown at 4,000 checks/s. |
+| Sessions in the server; 20,000 survive the loss of a site at full load | Built. One of four cases (`may-freeze`, a killed site) passed once at full load: 16 of 2.6M checks were late, and none was wrong. The others ran at 4,000 checks/s. |
 | A restore from the archived log has the lost cluster's digest | Met, over four seeded histories and once on real processes |
 | One record of nodes, keys and authorities | Built. JSON clients, and an SDK before its first fetch, still trust a replaced server key. |
 | People | Built. A certificate and a sign-in are one person only after `person link`. |
