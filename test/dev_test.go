@@ -245,7 +245,7 @@ func TestDevFaultVerbs(t *testing.T) {
 			"fault witness a1 --mode loud":    `"loud"`,
 			"fault host-clock a1 --rate=-1":   "rate -1",
 			"up --detach --voters 6":          "only --voters 5",
-			"up --detach --confirmer-count 1": "--confirmer-count 0",
+			"up --detach --confirmer-count 3": "expected 0 to 2",
 			"up --detach --zone-rtt=-1ms":     "-1ms",
 			"up --detach --rtt 30ms":          "three durations",
 			"up --detach --host-clock=wall":   `"wall"`,

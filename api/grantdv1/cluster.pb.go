@@ -78,6 +78,125 @@ func (TrustRecord_Authority_State) EnumDescriptor() ([]byte, []int) {
 	return file_grantd_v1_cluster_proto_rawDescGZIP(), []int{1, 2, 0}
 }
 
+// Kind is the proof of a check without CONSISTENCY_QUORUM.
+type ProofStatus_Kind int32
+
+const (
+	ProofStatus_KIND_UNSPECIFIED ProofStatus_Kind = 0
+	// No message is needed.
+	ProofStatus_LEASE ProofStatus_Kind = 1
+	// One round trip to confirmer_count replicas of the site.
+	ProofStatus_CONFIRMATION ProofStatus_Kind = 2
+	// One round trip to a quorum of voters.
+	ProofStatus_QUORUM_ROUND ProofStatus_Kind = 3
+)
+
+// Enum value maps for ProofStatus_Kind.
+var (
+	ProofStatus_Kind_name = map[int32]string{
+		0: "KIND_UNSPECIFIED",
+		1: "LEASE",
+		2: "CONFIRMATION",
+		3: "QUORUM_ROUND",
+	}
+	ProofStatus_Kind_value = map[string]int32{
+		"KIND_UNSPECIFIED": 0,
+		"LEASE":            1,
+		"CONFIRMATION":     2,
+		"QUORUM_ROUND":     3,
+	}
+)
+
+func (x ProofStatus_Kind) Enum() *ProofStatus_Kind {
+	p := new(ProofStatus_Kind)
+	*p = x
+	return p
+}
+
+func (x ProofStatus_Kind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ProofStatus_Kind) Descriptor() protoreflect.EnumDescriptor {
+	return file_grantd_v1_cluster_proto_enumTypes[1].Descriptor()
+}
+
+func (ProofStatus_Kind) Type() protoreflect.EnumType {
+	return &file_grantd_v1_cluster_proto_enumTypes[1]
+}
+
+func (x ProofStatus_Kind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ProofStatus_Kind.Descriptor instead.
+func (ProofStatus_Kind) EnumDescriptor() ([]byte, []int) {
+	return file_grantd_v1_cluster_proto_rawDescGZIP(), []int{20, 0}
+}
+
+// State says whether its replies count.
+type ConfirmerStatus_State int32
+
+const (
+	ConfirmerStatus_STATE_UNSPECIFIED ConfirmerStatus_State = 0
+	ConfirmerStatus_LIVE              ConfirmerStatus_State = 1
+	// It is not connected, or does not reply in time.
+	ConfirmerStatus_UNREACHABLE ConfirmerStatus_State = 2
+	// It replies that it has no lease or no valid clock evidence.
+	ConfirmerStatus_REFUSING ConfirmerStatus_State = 3
+	// It has the zone of this replica.
+	ConfirmerStatus_SAME_ZONE ConfirmerStatus_State = 4
+	// Its configuration has no zone.
+	ConfirmerStatus_NO_ZONE ConfirmerStatus_State = 5
+)
+
+// Enum value maps for ConfirmerStatus_State.
+var (
+	ConfirmerStatus_State_name = map[int32]string{
+		0: "STATE_UNSPECIFIED",
+		1: "LIVE",
+		2: "UNREACHABLE",
+		3: "REFUSING",
+		4: "SAME_ZONE",
+		5: "NO_ZONE",
+	}
+	ConfirmerStatus_State_value = map[string]int32{
+		"STATE_UNSPECIFIED": 0,
+		"LIVE":              1,
+		"UNREACHABLE":       2,
+		"REFUSING":          3,
+		"SAME_ZONE":         4,
+		"NO_ZONE":           5,
+	}
+)
+
+func (x ConfirmerStatus_State) Enum() *ConfirmerStatus_State {
+	p := new(ConfirmerStatus_State)
+	*p = x
+	return p
+}
+
+func (x ConfirmerStatus_State) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ConfirmerStatus_State) Descriptor() protoreflect.EnumDescriptor {
+	return file_grantd_v1_cluster_proto_enumTypes[2].Descriptor()
+}
+
+func (ConfirmerStatus_State) Type() protoreflect.EnumType {
+	return &file_grantd_v1_cluster_proto_enumTypes[2]
+}
+
+func (x ConfirmerStatus_State) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ConfirmerStatus_State.Descriptor instead.
+func (ConfirmerStatus_State) EnumDescriptor() ([]byte, []int) {
+	return file_grantd_v1_cluster_proto_rawDescGZIP(), []int{21, 0}
+}
+
 // Node is one machine of the cluster: a replica and its witness.
 type Node struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -971,8 +1090,11 @@ type GetStatusResponse struct {
 	// True if the replica may have missed the revocation of the caller's credential, and so omits what no recovery needs.
 	DetailsWithheld bool `protobuf:"varint,272,opt,name=details_withheld,json=detailsWithheld,proto3" json:"details_withheld,omitempty"`
 	// Checks decided since the process started, by read path.
-	LeaseCheckCount  uint64 `protobuf:"varint,20,opt,name=lease_check_count,json=leaseCheckCount,proto3" json:"lease_check_count,omitempty"`
-	QuorumCheckCount uint64 `protobuf:"varint,21,opt,name=quorum_check_count,json=quorumCheckCount,proto3" json:"quorum_check_count,omitempty"`
+	LeaseCheckCount     uint64 `protobuf:"varint,20,opt,name=lease_check_count,json=leaseCheckCount,proto3" json:"lease_check_count,omitempty"`
+	QuorumCheckCount    uint64 `protobuf:"varint,21,opt,name=quorum_check_count,json=quorumCheckCount,proto3" json:"quorum_check_count,omitempty"`
+	ConfirmedCheckCount uint64 `protobuf:"varint,300,opt,name=confirmed_check_count,json=confirmedCheckCount,proto3" json:"confirmed_check_count,omitempty"`
+	// How this replica proves its checks at present.
+	Proof *ProofStatus `protobuf:"bytes,301,opt,name=proof,proto3" json:"proof,omitempty"`
 	// The last log index that the replica knows to be committed.
 	CommitIndex uint64 `protobuf:"varint,30,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
 	// The end of the replica's log, which includes the entries that it does not know to be committed.
@@ -1227,6 +1349,20 @@ func (x *GetStatusResponse) GetQuorumCheckCount() uint64 {
 		return x.QuorumCheckCount
 	}
 	return 0
+}
+
+func (x *GetStatusResponse) GetConfirmedCheckCount() uint64 {
+	if x != nil {
+		return x.ConfirmedCheckCount
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetProof() *ProofStatus {
+	if x != nil {
+		return x.Proof
+	}
+	return nil
 }
 
 func (x *GetStatusResponse) GetCommitIndex() uint64 {
@@ -1941,6 +2077,166 @@ func (x *NodeStatus) GetRepliesMissing() bool {
 	return false
 }
 
+// ProofStatus says how a replica proves that its answers are current, and why.
+type ProofStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Kind  ProofStatus_Kind       `protobuf:"varint,1,opt,name=kind,proto3,enum=grantd.v1.ProofStatus_Kind" json:"kind,omitempty"`
+	// Why checks use no cheaper proof, as a clause such as "confirmer_count is 0". It is empty for LEASE.
+	Reason string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	// The replica's own settings.
+	Zone           string `protobuf:"bytes,3,opt,name=zone,proto3" json:"zone,omitempty"`
+	ConfirmerCount uint32 `protobuf:"varint,4,opt,name=confirmer_count,json=confirmerCount,proto3" json:"confirmer_count,omitempty"`
+	// The other replicas of the site. It is empty unless the replica has a zone and a positive confirmer_count.
+	Confirmers []*ConfirmerStatus `protobuf:"bytes,5,rep,name=confirmers,proto3" json:"confirmers,omitempty"`
+	// The number of different zones among the LIVE confirmers. Confirmation needs confirmer_count of them.
+	LiveConfirmerCount uint32 `protobuf:"varint,6,opt,name=live_confirmer_count,json=liveConfirmerCount,proto3" json:"live_confirmer_count,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *ProofStatus) Reset() {
+	*x = ProofStatus{}
+	mi := &file_grantd_v1_cluster_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProofStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProofStatus) ProtoMessage() {}
+
+func (x *ProofStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_grantd_v1_cluster_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProofStatus.ProtoReflect.Descriptor instead.
+func (*ProofStatus) Descriptor() ([]byte, []int) {
+	return file_grantd_v1_cluster_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *ProofStatus) GetKind() ProofStatus_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return ProofStatus_KIND_UNSPECIFIED
+}
+
+func (x *ProofStatus) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *ProofStatus) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
+func (x *ProofStatus) GetConfirmerCount() uint32 {
+	if x != nil {
+		return x.ConfirmerCount
+	}
+	return 0
+}
+
+func (x *ProofStatus) GetConfirmers() []*ConfirmerStatus {
+	if x != nil {
+		return x.Confirmers
+	}
+	return nil
+}
+
+func (x *ProofStatus) GetLiveConfirmerCount() uint32 {
+	if x != nil {
+		return x.LiveConfirmerCount
+	}
+	return 0
+}
+
+// ConfirmerStatus describes another replica of the site, as a confirmer of this replica's checks.
+type ConfirmerStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	// As the confirmer has stated it; empty before its first connection.
+	Zone  string                `protobuf:"bytes,2,opt,name=zone,proto3" json:"zone,omitempty"`
+	State ConfirmerStatus_State `protobuf:"varint,3,opt,name=state,proto3,enum=grantd.v1.ConfirmerStatus_State" json:"state,omitempty"`
+	// The smoothed time from a request to its reply; unset before the first reply.
+	RoundTrip     *durationpb.Duration `protobuf:"bytes,4,opt,name=round_trip,json=roundTrip,proto3" json:"round_trip,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmerStatus) Reset() {
+	*x = ConfirmerStatus{}
+	mi := &file_grantd_v1_cluster_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmerStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmerStatus) ProtoMessage() {}
+
+func (x *ConfirmerStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_grantd_v1_cluster_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmerStatus.ProtoReflect.Descriptor instead.
+func (*ConfirmerStatus) Descriptor() ([]byte, []int) {
+	return file_grantd_v1_cluster_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *ConfirmerStatus) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *ConfirmerStatus) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
+func (x *ConfirmerStatus) GetState() ConfirmerStatus_State {
+	if x != nil {
+		return x.State
+	}
+	return ConfirmerStatus_STATE_UNSPECIFIED
+}
+
+func (x *ConfirmerStatus) GetRoundTrip() *durationpb.Duration {
+	if x != nil {
+		return x.RoundTrip
+	}
+	return nil
+}
+
 // Revision identifies one change of the record.
 type TrustRecord_Revision struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1952,7 +2248,7 @@ type TrustRecord_Revision struct {
 
 func (x *TrustRecord_Revision) Reset() {
 	*x = TrustRecord_Revision{}
-	mi := &file_grantd_v1_cluster_proto_msgTypes[20]
+	mi := &file_grantd_v1_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1964,7 +2260,7 @@ func (x *TrustRecord_Revision) String() string {
 func (*TrustRecord_Revision) ProtoMessage() {}
 
 func (x *TrustRecord_Revision) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_cluster_proto_msgTypes[20]
+	mi := &file_grantd_v1_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2010,7 +2306,7 @@ type TrustRecord_Machine struct {
 
 func (x *TrustRecord_Machine) Reset() {
 	*x = TrustRecord_Machine{}
-	mi := &file_grantd_v1_cluster_proto_msgTypes[21]
+	mi := &file_grantd_v1_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2022,7 +2318,7 @@ func (x *TrustRecord_Machine) String() string {
 func (*TrustRecord_Machine) ProtoMessage() {}
 
 func (x *TrustRecord_Machine) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_cluster_proto_msgTypes[21]
+	mi := &file_grantd_v1_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2082,7 +2378,7 @@ type TrustRecord_Authority struct {
 
 func (x *TrustRecord_Authority) Reset() {
 	*x = TrustRecord_Authority{}
-	mi := &file_grantd_v1_cluster_proto_msgTypes[22]
+	mi := &file_grantd_v1_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2094,7 +2390,7 @@ func (x *TrustRecord_Authority) String() string {
 func (*TrustRecord_Authority) ProtoMessage() {}
 
 func (x *TrustRecord_Authority) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_cluster_proto_msgTypes[22]
+	mi := &file_grantd_v1_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2226,7 +2522,7 @@ const file_grantd_v1_cluster_proto_rawDesc = "" +
 	"\x13ConfirmDisksRequest\"\x16\n" +
 	"\x14ConfirmDisksResponse\"F\n" +
 	"\x10GetStatusRequest\x122\n" +
-	"\x15include_peer_statuses\x18\x01 \x01(\bR\x13includePeerStatuses\"\xc3\x12\n" +
+	"\x15include_peer_statuses\x18\x01 \x01(\bR\x13includePeerStatuses\"\xa7\x13\n" +
 	"\x11GetStatusResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x1d\n" +
@@ -2257,7 +2553,9 @@ const file_grantd_v1_cluster_proto_rawDesc = "" +
 	"server_key\x18\x8f\x02 \x01(\fR\tserverKey\x12*\n" +
 	"\x10details_withheld\x18\x90\x02 \x01(\bR\x0fdetailsWithheld\x12*\n" +
 	"\x11lease_check_count\x18\x14 \x01(\x04R\x0fleaseCheckCount\x12,\n" +
-	"\x12quorum_check_count\x18\x15 \x01(\x04R\x10quorumCheckCount\x12!\n" +
+	"\x12quorum_check_count\x18\x15 \x01(\x04R\x10quorumCheckCount\x123\n" +
+	"\x15confirmed_check_count\x18\xac\x02 \x01(\x04R\x13confirmedCheckCount\x12-\n" +
+	"\x05proof\x18\xad\x02 \x01(\v2\x16.grantd.v1.ProofStatusR\x05proof\x12!\n" +
 	"\fcommit_index\x18\x1e \x01(\x04R\vcommitIndex\x12%\n" +
 	"\x0elast_log_index\x18\x82\x01 \x01(\x04R\flastLogIndex\x12A\n" +
 	"\x0elast_log_floor\x18\x84\x01 \x01(\v2\x1a.google.protobuf.TimestampR\flastLogFloor\x12\x1e\n" +
@@ -2340,7 +2638,34 @@ const file_grantd_v1_cluster_proto_rawDesc = "" +
 	"\x0ecommitted_node\x18) \x01(\v2\x0f.grantd.v1.NodeR\rcommittedNode\x124\n" +
 	"\rrejected_node\x18* \x01(\v2\x0f.grantd.v1.NodeR\frejectedNode\x12)\n" +
 	"\x10supported_format\x18\x14 \x01(\rR\x0fsupportedFormat\x12'\n" +
-	"\x0freplies_missing\x18( \x01(\bR\x0erepliesMissingB%Z#polaris.example/grantd/api/grantdv1b\x06proto3"
+	"\x0freplies_missing\x18( \x01(\bR\x0erepliesMissing\"\xce\x02\n" +
+	"\vProofStatus\x12/\n" +
+	"\x04kind\x18\x01 \x01(\x0e2\x1b.grantd.v1.ProofStatus.KindR\x04kind\x12\x16\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x12\n" +
+	"\x04zone\x18\x03 \x01(\tR\x04zone\x12'\n" +
+	"\x0fconfirmer_count\x18\x04 \x01(\rR\x0econfirmerCount\x12:\n" +
+	"\n" +
+	"confirmers\x18\x05 \x03(\v2\x1a.grantd.v1.ConfirmerStatusR\n" +
+	"confirmers\x120\n" +
+	"\x14live_confirmer_count\x18\x06 \x01(\rR\x12liveConfirmerCount\"K\n" +
+	"\x04Kind\x12\x14\n" +
+	"\x10KIND_UNSPECIFIED\x10\x00\x12\t\n" +
+	"\x05LEASE\x10\x01\x12\x10\n" +
+	"\fCONFIRMATION\x10\x02\x12\x10\n" +
+	"\fQUORUM_ROUND\x10\x03\"\x90\x02\n" +
+	"\x0fConfirmerStatus\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
+	"\x04zone\x18\x02 \x01(\tR\x04zone\x126\n" +
+	"\x05state\x18\x03 \x01(\x0e2 .grantd.v1.ConfirmerStatus.StateR\x05state\x128\n" +
+	"\n" +
+	"round_trip\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\troundTrip\"c\n" +
+	"\x05State\x12\x15\n" +
+	"\x11STATE_UNSPECIFIED\x10\x00\x12\b\n" +
+	"\x04LIVE\x10\x01\x12\x0f\n" +
+	"\vUNREACHABLE\x10\x02\x12\f\n" +
+	"\bREFUSING\x10\x03\x12\r\n" +
+	"\tSAME_ZONE\x10\x04\x12\v\n" +
+	"\aNO_ZONE\x10\x05B%Z#polaris.example/grantd/api/grantdv1b\x06proto3"
 
 var (
 	file_grantd_v1_cluster_proto_rawDescOnce sync.Once
@@ -2354,83 +2679,92 @@ func file_grantd_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_grantd_v1_cluster_proto_rawDescData
 }
 
-var file_grantd_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_grantd_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_grantd_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_grantd_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_grantd_v1_cluster_proto_goTypes = []any{
 	(TrustRecord_Authority_State)(0), // 0: grantd.v1.TrustRecord.Authority.State
-	(*Node)(nil),                     // 1: grantd.v1.Node
-	(*TrustRecord)(nil),              // 2: grantd.v1.TrustRecord
-	(*ServerKeyRetirement)(nil),      // 3: grantd.v1.ServerKeyRetirement
-	(*ServerKeyChange)(nil),          // 4: grantd.v1.ServerKeyChange
-	(*ReportNodeKeysRequest)(nil),    // 5: grantd.v1.ReportNodeKeysRequest
-	(*PutNodeRequest)(nil),           // 6: grantd.v1.PutNodeRequest
-	(*RemoveNodeRequest)(nil),        // 7: grantd.v1.RemoveNodeRequest
-	(*StageNodeRequest)(nil),         // 8: grantd.v1.StageNodeRequest
-	(*StageNodeResponse)(nil),        // 9: grantd.v1.StageNodeResponse
-	(*AcceptDataLossRequest)(nil),    // 10: grantd.v1.AcceptDataLossRequest
-	(*AcceptDataLossResponse)(nil),   // 11: grantd.v1.AcceptDataLossResponse
-	(*ConfirmDisksRequest)(nil),      // 12: grantd.v1.ConfirmDisksRequest
-	(*ConfirmDisksResponse)(nil),     // 13: grantd.v1.ConfirmDisksResponse
-	(*GetStatusRequest)(nil),         // 14: grantd.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),        // 15: grantd.v1.GetStatusResponse
-	(*ResourceStatus)(nil),           // 16: grantd.v1.ResourceStatus
-	(*LogArchiveStatus)(nil),         // 17: grantd.v1.LogArchiveStatus
-	(*AuditArchiveStatus)(nil),       // 18: grantd.v1.AuditArchiveStatus
-	(*AuthorityStatus)(nil),          // 19: grantd.v1.AuthorityStatus
-	(*NodeStatus)(nil),               // 20: grantd.v1.NodeStatus
-	(*TrustRecord_Revision)(nil),     // 21: grantd.v1.TrustRecord.Revision
-	(*TrustRecord_Machine)(nil),      // 22: grantd.v1.TrustRecord.Machine
-	(*TrustRecord_Authority)(nil),    // 23: grantd.v1.TrustRecord.Authority
-	(*timestamppb.Timestamp)(nil),    // 24: google.protobuf.Timestamp
-	(*Error)(nil),                    // 25: grantd.v1.Error
-	(*Interval)(nil),                 // 26: grantd.v1.Interval
-	(*durationpb.Duration)(nil),      // 27: google.protobuf.Duration
+	(ProofStatus_Kind)(0),            // 1: grantd.v1.ProofStatus.Kind
+	(ConfirmerStatus_State)(0),       // 2: grantd.v1.ConfirmerStatus.State
+	(*Node)(nil),                     // 3: grantd.v1.Node
+	(*TrustRecord)(nil),              // 4: grantd.v1.TrustRecord
+	(*ServerKeyRetirement)(nil),      // 5: grantd.v1.ServerKeyRetirement
+	(*ServerKeyChange)(nil),          // 6: grantd.v1.ServerKeyChange
+	(*ReportNodeKeysRequest)(nil),    // 7: grantd.v1.ReportNodeKeysRequest
+	(*PutNodeRequest)(nil),           // 8: grantd.v1.PutNodeRequest
+	(*RemoveNodeRequest)(nil),        // 9: grantd.v1.RemoveNodeRequest
+	(*StageNodeRequest)(nil),         // 10: grantd.v1.StageNodeRequest
+	(*StageNodeResponse)(nil),        // 11: grantd.v1.StageNodeResponse
+	(*AcceptDataLossRequest)(nil),    // 12: grantd.v1.AcceptDataLossRequest
+	(*AcceptDataLossResponse)(nil),   // 13: grantd.v1.AcceptDataLossResponse
+	(*ConfirmDisksRequest)(nil),      // 14: grantd.v1.ConfirmDisksRequest
+	(*ConfirmDisksResponse)(nil),     // 15: grantd.v1.ConfirmDisksResponse
+	(*GetStatusRequest)(nil),         // 16: grantd.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),        // 17: grantd.v1.GetStatusResponse
+	(*ResourceStatus)(nil),           // 18: grantd.v1.ResourceStatus
+	(*LogArchiveStatus)(nil),         // 19: grantd.v1.LogArchiveStatus
+	(*AuditArchiveStatus)(nil),       // 20: grantd.v1.AuditArchiveStatus
+	(*AuthorityStatus)(nil),          // 21: grantd.v1.AuthorityStatus
+	(*NodeStatus)(nil),               // 22: grantd.v1.NodeStatus
+	(*ProofStatus)(nil),              // 23: grantd.v1.ProofStatus
+	(*ConfirmerStatus)(nil),          // 24: grantd.v1.ConfirmerStatus
+	(*TrustRecord_Revision)(nil),     // 25: grantd.v1.TrustRecord.Revision
+	(*TrustRecord_Machine)(nil),      // 26: grantd.v1.TrustRecord.Machine
+	(*TrustRecord_Authority)(nil),    // 27: grantd.v1.TrustRecord.Authority
+	(*timestamppb.Timestamp)(nil),    // 28: google.protobuf.Timestamp
+	(*Error)(nil),                    // 29: grantd.v1.Error
+	(*Interval)(nil),                 // 30: grantd.v1.Interval
+	(*durationpb.Duration)(nil),      // 31: google.protobuf.Duration
 }
 var file_grantd_v1_cluster_proto_depIdxs = []int32{
-	1,  // 0: grantd.v1.TrustRecord.nodes:type_name -> grantd.v1.Node
-	22, // 1: grantd.v1.TrustRecord.machines:type_name -> grantd.v1.TrustRecord.Machine
-	21, // 2: grantd.v1.TrustRecord.last_removal:type_name -> grantd.v1.TrustRecord.Revision
-	23, // 3: grantd.v1.TrustRecord.authorities:type_name -> grantd.v1.TrustRecord.Authority
-	3,  // 4: grantd.v1.TrustRecord.retirements:type_name -> grantd.v1.ServerKeyRetirement
-	3,  // 5: grantd.v1.ServerKeyChange.retirements:type_name -> grantd.v1.ServerKeyRetirement
-	1,  // 6: grantd.v1.PutNodeRequest.node:type_name -> grantd.v1.Node
-	1,  // 7: grantd.v1.PutNodeRequest.expected_node:type_name -> grantd.v1.Node
-	4,  // 8: grantd.v1.PutNodeRequest.server_keys:type_name -> grantd.v1.ServerKeyChange
-	4,  // 9: grantd.v1.RemoveNodeRequest.server_keys:type_name -> grantd.v1.ServerKeyChange
-	1,  // 10: grantd.v1.StageNodeRequest.node:type_name -> grantd.v1.Node
-	4,  // 11: grantd.v1.StageNodeRequest.server_keys:type_name -> grantd.v1.ServerKeyChange
-	24, // 12: grantd.v1.GetStatusResponse.time_floor:type_name -> google.protobuf.Timestamp
-	25, // 13: grantd.v1.GetStatusResponse.error:type_name -> grantd.v1.Error
-	26, // 14: grantd.v1.GetStatusResponse.interval:type_name -> grantd.v1.Interval
-	27, // 15: grantd.v1.GetStatusResponse.lease_remaining:type_name -> google.protobuf.Duration
-	20, // 16: grantd.v1.GetStatusResponse.nodes:type_name -> grantd.v1.NodeStatus
-	2,  // 17: grantd.v1.GetStatusResponse.trust_record:type_name -> grantd.v1.TrustRecord
-	24, // 18: grantd.v1.GetStatusResponse.last_log_floor:type_name -> google.protobuf.Timestamp
-	24, // 19: grantd.v1.GetStatusResponse.server_certificate_expires_at:type_name -> google.protobuf.Timestamp
-	24, // 20: grantd.v1.GetStatusResponse.ca_certificate_expires_at:type_name -> google.protobuf.Timestamp
-	26, // 21: grantd.v1.GetStatusResponse.witness_interval:type_name -> grantd.v1.Interval
-	19, // 22: grantd.v1.GetStatusResponse.authorities:type_name -> grantd.v1.AuthorityStatus
-	18, // 23: grantd.v1.GetStatusResponse.audit_archive:type_name -> grantd.v1.AuditArchiveStatus
-	17, // 24: grantd.v1.GetStatusResponse.log_archive:type_name -> grantd.v1.LogArchiveStatus
-	16, // 25: grantd.v1.GetStatusResponse.resources:type_name -> grantd.v1.ResourceStatus
-	27, // 26: grantd.v1.GetStatusResponse.max_clock_uncertainty:type_name -> google.protobuf.Duration
-	27, // 27: grantd.v1.GetStatusResponse.running_sync_duration:type_name -> google.protobuf.Duration
-	15, // 28: grantd.v1.GetStatusResponse.peer_statuses:type_name -> grantd.v1.GetStatusResponse
-	24, // 29: grantd.v1.AuditArchiveStatus.oldest_time:type_name -> google.protobuf.Timestamp
-	24, // 30: grantd.v1.AuthorityStatus.expires_at:type_name -> google.protobuf.Timestamp
-	27, // 31: grantd.v1.AuthorityStatus.idle_duration:type_name -> google.protobuf.Duration
-	1,  // 32: grantd.v1.NodeStatus.node:type_name -> grantd.v1.Node
-	26, // 33: grantd.v1.NodeStatus.interval:type_name -> grantd.v1.Interval
-	1,  // 34: grantd.v1.NodeStatus.committed_node:type_name -> grantd.v1.Node
-	1,  // 35: grantd.v1.NodeStatus.rejected_node:type_name -> grantd.v1.Node
-	24, // 36: grantd.v1.TrustRecord.Revision.time_floor:type_name -> google.protobuf.Timestamp
-	21, // 37: grantd.v1.TrustRecord.Machine.last_change:type_name -> grantd.v1.TrustRecord.Revision
-	0,  // 38: grantd.v1.TrustRecord.Authority.state:type_name -> grantd.v1.TrustRecord.Authority.State
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	3,  // 0: grantd.v1.TrustRecord.nodes:type_name -> grantd.v1.Node
+	26, // 1: grantd.v1.TrustRecord.machines:type_name -> grantd.v1.TrustRecord.Machine
+	25, // 2: grantd.v1.TrustRecord.last_removal:type_name -> grantd.v1.TrustRecord.Revision
+	27, // 3: grantd.v1.TrustRecord.authorities:type_name -> grantd.v1.TrustRecord.Authority
+	5,  // 4: grantd.v1.TrustRecord.retirements:type_name -> grantd.v1.ServerKeyRetirement
+	5,  // 5: grantd.v1.ServerKeyChange.retirements:type_name -> grantd.v1.ServerKeyRetirement
+	3,  // 6: grantd.v1.PutNodeRequest.node:type_name -> grantd.v1.Node
+	3,  // 7: grantd.v1.PutNodeRequest.expected_node:type_name -> grantd.v1.Node
+	6,  // 8: grantd.v1.PutNodeRequest.server_keys:type_name -> grantd.v1.ServerKeyChange
+	6,  // 9: grantd.v1.RemoveNodeRequest.server_keys:type_name -> grantd.v1.ServerKeyChange
+	3,  // 10: grantd.v1.StageNodeRequest.node:type_name -> grantd.v1.Node
+	6,  // 11: grantd.v1.StageNodeRequest.server_keys:type_name -> grantd.v1.ServerKeyChange
+	28, // 12: grantd.v1.GetStatusResponse.time_floor:type_name -> google.protobuf.Timestamp
+	29, // 13: grantd.v1.GetStatusResponse.error:type_name -> grantd.v1.Error
+	30, // 14: grantd.v1.GetStatusResponse.interval:type_name -> grantd.v1.Interval
+	31, // 15: grantd.v1.GetStatusResponse.lease_remaining:type_name -> google.protobuf.Duration
+	22, // 16: grantd.v1.GetStatusResponse.nodes:type_name -> grantd.v1.NodeStatus
+	4,  // 17: grantd.v1.GetStatusResponse.trust_record:type_name -> grantd.v1.TrustRecord
+	23, // 18: grantd.v1.GetStatusResponse.proof:type_name -> grantd.v1.ProofStatus
+	28, // 19: grantd.v1.GetStatusResponse.last_log_floor:type_name -> google.protobuf.Timestamp
+	28, // 20: grantd.v1.GetStatusResponse.server_certificate_expires_at:type_name -> google.protobuf.Timestamp
+	28, // 21: grantd.v1.GetStatusResponse.ca_certificate_expires_at:type_name -> google.protobuf.Timestamp
+	30, // 22: grantd.v1.GetStatusResponse.witness_interval:type_name -> grantd.v1.Interval
+	21, // 23: grantd.v1.GetStatusResponse.authorities:type_name -> grantd.v1.AuthorityStatus
+	20, // 24: grantd.v1.GetStatusResponse.audit_archive:type_name -> grantd.v1.AuditArchiveStatus
+	19, // 25: grantd.v1.GetStatusResponse.log_archive:type_name -> grantd.v1.LogArchiveStatus
+	18, // 26: grantd.v1.GetStatusResponse.resources:type_name -> grantd.v1.ResourceStatus
+	31, // 27: grantd.v1.GetStatusResponse.max_clock_uncertainty:type_name -> google.protobuf.Duration
+	31, // 28: grantd.v1.GetStatusResponse.running_sync_duration:type_name -> google.protobuf.Duration
+	17, // 29: grantd.v1.GetStatusResponse.peer_statuses:type_name -> grantd.v1.GetStatusResponse
+	28, // 30: grantd.v1.AuditArchiveStatus.oldest_time:type_name -> google.protobuf.Timestamp
+	28, // 31: grantd.v1.AuthorityStatus.expires_at:type_name -> google.protobuf.Timestamp
+	31, // 32: grantd.v1.AuthorityStatus.idle_duration:type_name -> google.protobuf.Duration
+	3,  // 33: grantd.v1.NodeStatus.node:type_name -> grantd.v1.Node
+	30, // 34: grantd.v1.NodeStatus.interval:type_name -> grantd.v1.Interval
+	3,  // 35: grantd.v1.NodeStatus.committed_node:type_name -> grantd.v1.Node
+	3,  // 36: grantd.v1.NodeStatus.rejected_node:type_name -> grantd.v1.Node
+	1,  // 37: grantd.v1.ProofStatus.kind:type_name -> grantd.v1.ProofStatus.Kind
+	24, // 38: grantd.v1.ProofStatus.confirmers:type_name -> grantd.v1.ConfirmerStatus
+	2,  // 39: grantd.v1.ConfirmerStatus.state:type_name -> grantd.v1.ConfirmerStatus.State
+	31, // 40: grantd.v1.ConfirmerStatus.round_trip:type_name -> google.protobuf.Duration
+	28, // 41: grantd.v1.TrustRecord.Revision.time_floor:type_name -> google.protobuf.Timestamp
+	25, // 42: grantd.v1.TrustRecord.Machine.last_change:type_name -> grantd.v1.TrustRecord.Revision
+	0,  // 43: grantd.v1.TrustRecord.Authority.state:type_name -> grantd.v1.TrustRecord.Authority.State
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_grantd_v1_cluster_proto_init() }
@@ -2444,8 +2778,8 @@ func file_grantd_v1_cluster_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_grantd_v1_cluster_proto_rawDesc), len(file_grantd_v1_cluster_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   23,
+			NumEnums:      3,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -117,6 +117,7 @@ func (f *devUpFlags) getOptions(command *cobra.Command) (devcluster.Options, err
 	if saved, err := devcluster.LoadOptions(options.Directory); err == nil {
 		options.OmitOutageDeclaration = saved.OmitOutageDeclaration
 		keepUnlessGiven(command, "rtt", &options.RoundTrips, saved.RoundTrips)
+		keepUnlessGiven(command, "confirmer-count", &options.ConfirmerCount, saved.ConfirmerCount)
 		keepUnlessGiven(command, "zone-rtt", &options.ZoneRoundTrip, saved.ZoneRoundTrip)
 		keepUnlessGiven(command, "host-clock", &options.MayFreeze, saved.MayFreeze)
 		keepUnlessGiven(command, "independent-callers", &options.IndependentCallers, saved.IndependentCallers)
@@ -136,12 +137,8 @@ func addRoundTripsFlag(command *cobra.Command, values *[]time.Duration) {
 func addTopologyFlags(command *cobra.Command, options *devcluster.Options, usageSuffix string) {
 	flags := command.Flags()
 	flags.IntVar(&options.VoterCount, "voters", 0, "the `count` of voters; only 5 is supported"+usageSuffix)
-	flags.IntVar(
-		&options.ConfirmerCount,
-		"confirmer-count",
-		0,
-		"the `count` of replicas that confirm a check; only 0 is supported"+usageSuffix,
-	)
+	flags.IntVar(&options.ConfirmerCount, "confirmer-count", 0,
+		"with may-freeze: the `count` of other replicas of its site that confirm a replica's checks"+usageSuffix)
 	flags.IntVar(&options.CheckReplicas, "check-replicas", 0, "the `count` of non-voting nodes r1, r2, ..."+usageSuffix)
 	flags.DurationVar(&options.ZoneRoundTrip, "zone-rtt", 0, "the round trip between two nodes of one site"+usageSuffix)
 }

@@ -12,6 +12,8 @@ import (
 
 const independentCallersUsage = "with may-freeze: declare that no caller or agent shares a physical host with a node"
 
+const confirmerCountUsage = "with may-freeze: declare that `N`+1 replicas of different zones of one site are never faulty at the same time"
+
 func newInitCommand() *cobra.Command {
 	var (
 		directory     string
@@ -19,7 +21,7 @@ func newInitCommand() *cobra.Command {
 		spec          deployment.Spec
 	)
 	command := &cobra.Command{
-		Use:   "init --directory DIRECTORY --host-clock continuous|may-freeze --node NAME,SITE,HOST[:PORT] ...",
+		Use:   "init --directory DIRECTORY --host-clock continuous|may-freeze --node NAME,SITE,HOST[:PORT][,ZONE] ...",
 		Short: "Write the configuration, keys and certificates of a new five-node cluster",
 		Long: `Write the configuration, keys and certificates of a new five-node cluster.
 
@@ -40,12 +42,15 @@ clock of --independent-callers and the machine has a VMClock device.`,
 			}
 			for _, argument := range nodeArguments {
 				fields := strings.Split(argument, ",")
-				if len(fields) != 3 {
-					return fmt.Errorf("--node is %q, expected NAME,SITE,HOST or NAME,SITE,HOST:PORT", argument)
+				if len(fields) != 3 && len(fields) != 4 {
+					return fmt.Errorf("--node is %q, expected NAME,SITE,HOST[:PORT][,ZONE]", argument)
 				}
 				voter, err := deployment.NewNodeSpec(strings.TrimSpace(fields[0]), strings.TrimSpace(fields[1]), strings.TrimSpace(fields[2]))
 				if err != nil {
 					return err
+				}
+				if len(fields) == 4 {
+					voter.Zone = strings.TrimSpace(fields[3])
 				}
 				spec.Voters = append(spec.Voters, voter)
 			}
@@ -76,9 +81,10 @@ clock of --independent-callers and the machine has a VMClock device.`,
 		&nodeArguments,
 		"node",
 		nil,
-		fmt.Sprintf("a voter as `NAME,SITE,HOST[:PORT]`, five times; it uses three ports from PORT (default %d)", deployment.DefaultPort),
+		fmt.Sprintf("a voter as `NAME,SITE,HOST[:PORT][,ZONE]`, five times; it uses three ports from PORT (default %d)", deployment.DefaultPort),
 	)
 	flags.StringVar(&spec.HostClock, "host-clock", "", `"continuous" or "may-freeze"`)
+	flags.IntVar(&spec.ConfirmerCount, "confirmer-count", 0, confirmerCountUsage)
 	flags.BoolVar(&spec.IndependentCallers, "independent-callers", false, independentCallersUsage)
 	flags.StringVar(
 		&spec.WitnessSource,

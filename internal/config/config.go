@@ -48,6 +48,13 @@ type Config struct {
 	// clock then need no quorum round, given a VMClock device or saved_mark_beyond_restore. It is off because a false
 	// declaration gives stale answers; see journal/bugs/caller-freezes-with-replica.md.
 	IndependentCallers bool `json:"independent_callers,omitempty"`
+	// Zone is this machine's failure domain within its site. Only the node itself states it, so no two nodes can disagree about it.
+	// A node without one neither confirms checks nor has its own confirmed.
+	Zone string `json:"zone,omitempty"`
+	// ConfirmerCount declares that ConfirmerCount+1 replicas of different zones of this site are never faulty at the same time.
+	// Under may-freeze, a check then needs one round trip within the site instead of a quorum round. It is 0 by default
+	// because a false declaration gives stale answers; see journal/decisions/confirmation.md.
+	ConfirmerCount int `json:"confirmer_count,omitempty"`
 	// DisableLeases makes every check take a quorum round.
 	DisableLeases bool `json:"disable_leases"`
 

@@ -17,6 +17,7 @@ type Settings map[string]string
 var nodeFieldNames = []string{
 	"cluster_id",
 	"node",
+	"zone",
 	"admins",
 	"nodes",
 	"nodes_as_of",

@@ -27,6 +27,8 @@ func (c *Config) Validate() error {
 		validateAddress("grpc_listen", c.GRPCListen),
 		validateAddress("http_listen", c.HTTPListen),
 		validateNodes(c.Nodes),
+		ValidateConfirmerCount(c.ConfirmerCount),
+		ValidateZone(c.Zone),
 		c.OIDC.validateFields(),
 		c.Webhook.validateFields(),
 		c.SCIM.validateFields(c.OIDC),
@@ -107,6 +109,22 @@ func (n Node) validateFields() error {
 func ValidateName(field, value string) error {
 	if !namePattern.MatchString(value) {
 		return fmt.Errorf("%s is %q, expected 1 to 63 letters, digits, '.', '_' or '-', starting with a letter or digit", field, value)
+	}
+	return nil
+}
+
+// ValidateZone accepts a name, or the empty string for no zone.
+func ValidateZone(zone string) error {
+	if zone == "" {
+		return nil
+	}
+	return ValidateName("zone", zone)
+}
+
+// ValidateConfirmerCount refuses a value of confirmer_count that is out of range.
+func ValidateConfirmerCount(count int) error {
+	if count < 0 || count > model.MaxConfirmerCount {
+		return fmt.Errorf("confirmer_count is %d, expected 0 to %d", count, model.MaxConfirmerCount)
 	}
 	return nil
 }

@@ -54,6 +54,10 @@ func writeClusterFiles(directory string, options Options, links *network) error 
 				nodeConfig.MaxUnconfirmedOutage = new(config.Duration(nodeConfig.GetMaxUnconfirmedOutage()))
 			}
 			nodeConfig.IndependentCallers = options.IndependentCallers
+			// A zone has no effect without confirmers, and version 0.4.0 refuses the setting.
+			if nodeConfig.ConfirmerCount = options.ConfirmerCount; options.ConfirmerCount > 0 {
+				nodeConfig.Zone = cmp.Or(nodeConfig.Zone, "zone-"+spec.Name)
+			}
 			nodeConfig.VMClockFile = cmp.Or(options.VMClockFile, nodeConfig.VMClockFile)
 			nodeConfig.PeerAddressOverrides = links.getPeerAddresses(spec.Name)
 			for _, other := range links.nodes {

@@ -52,9 +52,8 @@ type Options struct {
 	// Detach lets the cluster outlive the calling process.
 	Detach bool `json:"-"`
 
-	// VoterCount and ConfirmerCount must have values that this version supports. A VoterCount of 0 selects the default.
-	VoterCount     int `json:"-"`
-	ConfirmerCount int `json:"-"`
+	// VoterCount must have a value that this version supports. 0 selects the default.
+	VoterCount int `json:"-"`
 
 	// ZoneRoundTrip is added between two nodes of one site, because each node has a zone of its own. Clients do not get it.
 	ZoneRoundTrip time.Duration `json:"zone_round_trip_nanos,omitempty"`
@@ -62,6 +61,8 @@ type Options struct {
 	RoundTrips    [3]time.Duration `json:"round_trip_nanos"`
 	MayFreeze     bool             `json:"may_freeze"`
 	DisableLeases bool             `json:"disable_leases"`
+	// ConfirmerCount is the nodes' confirmer_count.
+	ConfirmerCount int `json:"confirmer_count,omitempty"`
 	// IndependentCallers is the nodes' independent_callers.
 	IndependentCallers bool `json:"independent_callers,omitempty"`
 	// OmitOutageDeclaration leaves max_unconfirmed_outage unset, as init does. Three simultaneous reboots then need an operator.
@@ -86,15 +87,14 @@ func LoadOptions(directory string) (Options, error) {
 // getSaved returns the options without the fields that are not saved.
 func (o Options) getSaved() Options {
 	o.Directory, o.Executable, o.Detach = "", "", false
-	o.VoterCount, o.ConfirmerCount = 0, 0
+	o.VoterCount = 0
 	return o
 }
 
 // Validate names the first option that is out of range or not supported.
 func (o Options) Validate() error {
-	if voterCount := cmp.Or(o.VoterCount, config.VoterCount); voterCount != config.VoterCount || o.ConfirmerCount != 0 {
-		return fmt.Errorf("the voter count is %d and the confirmer count is %d, but this version supports only --voters %d --confirmer-count 0",
-			voterCount, o.ConfirmerCount, config.VoterCount)
+	if voterCount := cmp.Or(o.VoterCount, config.VoterCount); voterCount != config.VoterCount {
+		return fmt.Errorf("the voter count is %d, but this version supports only --voters %d", voterCount, config.VoterCount)
 	}
 	for _, roundTrip := range append(o.RoundTrips[:], o.ZoneRoundTrip) {
 		if roundTrip < 0 || roundTrip > maxRoundTrip {
@@ -107,7 +107,7 @@ func (o Options) Validate() error {
 	if o.CoresPerReplica < 0 || o.FirstCore < 0 {
 		return fmt.Errorf("cores per replica is %d and the first core is %d, expected neither to be negative", o.CoresPerReplica, o.FirstCore)
 	}
-	return nil
+	return config.ValidateConfirmerCount(o.ConfirmerCount)
 }
 
 // ListNodes returns the names and sites of the voters, and then of the check replicas.

@@ -23,13 +23,14 @@ type NodeRequest struct {
 	Name string
 	// OperationID is that of an earlier attempt. If it is empty, the SDK chooses one.
 	OperationID string
-	// ServerNames is that of deployment.NodeSpec.
+	// ServerNames and Zone are those of deployment.NodeSpec.
 	ServerNames []string
+	Zone        string
 }
 
 func (r NodeRequest) newNodeSpec(site, address string) (deployment.NodeSpec, error) {
 	spec, err := deployment.NewNodeSpec(r.Name, site, address)
-	spec.ServerNames = r.ServerNames
+	spec.ServerNames, spec.Zone = r.ServerNames, r.Zone
 	return spec, err
 }
 
@@ -193,6 +194,11 @@ func (c *nodeChange) adoptSettings(spec deployment.NodeSpec) (err error) {
 	c.result.Host = spec.Host
 	if c.result.Notes, err = c.cluster.Files.AdoptSettings(c.name, c.statuses); err != nil {
 		return err
+	}
+	hasZone := func(status *pb.GetStatusResponse) bool { return status.GetProof().GetZone() != "" }
+	if spec.Zone == "" && slices.ContainsFunc(c.statuses, hasZone) {
+		c.result.Notes = append(c.result.Notes,
+			"Set zone in config.json: without --zone the new machine takes a quorum round for each check, and confirms none.")
 	}
 	notes, err := c.cluster.Files.AdoptAuthorities(c.statuses)
 	c.result.Notes = append(c.result.Notes, notes...)

@@ -50,6 +50,7 @@ type Spec struct {
 	// HostClock and WitnessSource take the values of config.Config.
 	HostClock, WitnessSource string
 	IndependentCallers       bool
+	ConfirmerCount           int
 	// Admin is the subject of the first admin.
 	Admin string
 	// ServerNames are further names in the server certificates of all nodes, such as that of a load balancer.
@@ -70,6 +71,12 @@ func (d Deployment) Create(spec Spec) error {
 	base := config.Config{
 		ClusterID: rand.Text(), HostClock: spec.HostClock, WitnessSource: spec.WitnessSource, IndependentCallers: spec.IndependentCallers,
 		MaxClockUncertainty: config.Duration(config.DefaultMaxClockUncertainty), Admins: []string{spec.Admin},
+		ConfirmerCount: spec.ConfirmerCount,
+	}
+	for _, voter := range spec.Voters {
+		if spec.ConfirmerCount > 0 && voter.Zone == "" {
+			return fmt.Errorf("node %q has no zone, expected one for every node because confirmer_count is %d", voter.Name, spec.ConfirmerCount)
+		}
 	}
 	nodes, err := generateNodes(base, spec.Voters, true)
 	if err != nil {
@@ -104,7 +111,7 @@ func (d Deployment) Create(spec Spec) error {
 
 func (d Deployment) writeCluster(nodes []generatedNode) error {
 	base := nodes[0].config
-	base.Node = ""
+	base.Node, base.Zone = "", ""
 	base.PeerListen = ""
 	base.GRPCListen = ""
 	base.HTTPListen = ""

@@ -46,6 +46,8 @@ func isValidHost(host string) bool {
 // NodeSpec locates one machine.
 type NodeSpec struct {
 	Name, Site string
+	// Zone is the node's zone, and may be empty.
+	Zone string
 	// Host is the DNS name or IP address at which clients and peers reach the node.
 	Host                         string
 	GRPCPort, HTTPPort, PeerPort int
@@ -133,10 +135,10 @@ func generateNodes(base config.Config, specs []NodeSpec, isVoter bool) ([]genera
 	for index, spec := range specs {
 		peerPublicKey, peerKey, peerError := ed25519.GenerateKey(nil)
 		witnessPublicKey, witnessKey, witnessError := ed25519.GenerateKey(nil)
-		if err := errors.Join(peerError, witnessError); err != nil {
-			return nil, err
+		if err := errors.Join(peerError, witnessError, config.ValidateZone(spec.Zone)); err != nil {
+			return nil, fmt.Errorf("node %q: %w", spec.Name, err)
 		}
-		base.Node = spec.Name
+		base.Node, base.Zone = spec.Name, spec.Zone
 		base.Nodes = append(
 			base.Nodes,
 			config.Node{Name: spec.Name, Site: spec.Site, Voter: isVoter, PeerKey: peerPublicKey, WitnessKey: witnessPublicKey},
@@ -147,7 +149,7 @@ func generateNodes(base config.Config, specs []NodeSpec, isVoter bool) ([]genera
 	for index := range nodes {
 		nodes[index].config.Nodes = base.Nodes
 	}
-	// The configurations differ only in Node and in listen addresses that follow from Nodes.
+	// The configurations differ only in Node, in Zone and in listen addresses that follow from Nodes.
 	return nodes, base.Validate()
 }
 
