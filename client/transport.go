@@ -14,6 +14,7 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/base/dialer"
+	"polaris.example/grantd/internal/base/rawsocket"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/wire/directstream"
 )
@@ -109,7 +110,7 @@ func (c *Client) dialSocket(ctx context.Context, address string) (net.Conn, erro
 		return c.config.Dial(ctx, address)
 	}
 	socket, err := tcpDialer.DialContext(ctx, address)
-	return wrapSocket(socket), err
+	return rawsocket.WrapConnection(socket), err
 }
 
 type directTransport struct{ stream *directstream.Stream }

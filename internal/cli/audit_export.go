@@ -9,13 +9,14 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"runtime"
 	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/sys/unix"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/client"
+	"polaris.example/grantd/internal/base/filelock"
 	"polaris.example/grantd/internal/base/wait"
 	"polaris.example/grantd/internal/state/audit"
 )
@@ -75,8 +76,12 @@ func newAuditExportCommand() *cobra.Command {
 func (e *auditExporter) openFile(standardOutput io.Writer) (*os.File, error) {
 	path := e.path
 	if path == "" {
-		if information := statWriter(standardOutput); information == nil || !information.Mode().IsRegular() {
+		// Only Linux can open the file of a descriptor again with other access.
+		switch information, canReopen := statWriter(standardOutput), runtime.GOOS == "linux"; {
+		case information == nil || !information.Mode().IsRegular() || !canReopen && information.Size() == 0:
 			return nil, nil
+		case !canReopen:
+			return nil, errors.New("standard output is a file that is not empty; to continue an export on this system, give it as --output")
 		}
 		path = fmt.Sprintf("/dev/fd/%d", standardOutput.(*os.File).Fd())
 	}
@@ -102,7 +107,7 @@ func (e *auditExporter) resumeFile() error {
 		}
 		return errors.New("standard error is the output file, and a message would damage the export")
 	}
-	if err := unix.Flock(int(e.file.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+	if err := filelock.TryLockFile(e.file); err != nil {
 		return fmt.Errorf("lock the output, which another export may be writing: %w", err)
 	}
 	if err := e.verifier.ResumeExport(e.file); err != nil {

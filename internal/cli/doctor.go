@@ -9,12 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"polaris.example/grantd/client"
-	"polaris.example/grantd/internal/agent"
 	"polaris.example/grantd/internal/doctor"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/ops/admin"
-	"polaris.example/grantd/internal/ops/agentdoctor"
 )
 
 func newDoctorCommand() *cobra.Command {
@@ -48,7 +45,7 @@ The command changes nothing. It exits with 0 if it finds no problem, and with 1 
 			return examineCluster(command, operands)
 		}
 		output := printer{output: command.OutOrStdout(), isJSON: command.Flag("json").Value.String() == "true"}
-		return output.printDiagnosis(agentdoctor.Diagnose(sampleAgent(command.Context(), agent.Address(*agentAddress))))
+		return diagnoseAgent(command.Context(), output, *agentAddress)
 	}
 	for _, name := range []string{"directory", "node", "site", "endpoint", "ca-file", "cert-file", "key-file", "token-file", "timeout"} {
 		command.MarkFlagsMutuallyExclusive("agent", name)
@@ -65,18 +62,6 @@ func collectLoadedStatuses(ctx context.Context, s *session) []admin.StatusReport
 			return reports
 		}
 	}
-}
-
-// sampleAgent reads the status twice, a second apart.
-func sampleAgent(ctx context.Context, address agent.Address) agentdoctor.Input {
-	ctx, cancel := context.WithTimeout(ctx, client.DefaultCallTimeout)
-	defer cancel()
-	input := agentdoctor.Input{Address: string(address), Now: time.Now()}
-	if input.Earlier, input.Err = agent.GetStatus(ctx, address); input.Err == nil {
-		time.Sleep(time.Second)
-		input.Status, input.Err = agent.GetStatus(ctx, address)
-	}
-	return input
 }
 
 func (p printer) printDiagnosis(diagnosis doctor.Diagnosis) error {

@@ -1,3 +1,5 @@
+//go:build linux
+
 package cli
 
 import (
@@ -25,10 +27,7 @@ const (
 	exitNotFound      = 127
 )
 
-const (
-	execCommandName  = "exec"
-	defaultKillDelay = 100 * time.Millisecond
-)
+const defaultKillDelay = 100 * time.Millisecond
 
 // execFlags has what exec and supervise share.
 type execFlags struct {

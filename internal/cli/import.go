@@ -113,7 +113,7 @@ func (r *importRun) applyFlags() error {
 	return nil
 }
 
-// openSeekable returns a file that can be read twice. It copies a pipe to an unlinked temporary file.
+// openSeekable returns a file that can be read twice. It copies a pipe to a temporary file.
 func openSeekable(path string, input io.Reader) (*os.File, error) {
 	if path != "-" {
 		file, err := os.Open(path)
@@ -126,14 +126,11 @@ func openSeekable(path string, input io.Reader) (*os.File, error) {
 		defer file.Close()
 		input = file
 	}
-	spool, err := os.CreateTemp("", "grantd-import-")
+	spool, err := createSpoolFile()
 	if err != nil {
 		return nil, err
 	}
-	if err = os.Remove(spool.Name()); err == nil {
-		_, err = io.Copy(spool, input)
-	}
-	if err != nil {
+	if _, err := io.Copy(spool, input); err != nil {
 		return nil, errors.Join(err, spool.Close())
 	}
 	return spool, nil

@@ -22,6 +22,8 @@ const (
 	exitFailed = 2
 )
 
+const execCommandName, superviseCommandName, admitCommandName = "exec", "supervise", "admit"
+
 // exitError ends a command that has printed its result with an exit code.
 type exitError int
 
@@ -90,4 +92,10 @@ func newLocalCommand(command *cobra.Command, run func(output printer, arguments 
 		return run(printer{output: command.OutOrStdout(), isJSON: *isJSON}, arguments)
 	}
 	return command
+}
+
+func addConfigFlag(command *cobra.Command, target *string) {
+	command.Flags().StringVar(target, "config", "", "the node's configuration `FILE`, as written by init (required)")
+	requireFlags(command, "config")
+	cobra.CheckErr(command.MarkFlagFilename("config", "json"))
 }

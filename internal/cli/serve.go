@@ -1,3 +1,5 @@
+//go:build linux
+
 package cli
 
 import (
@@ -43,10 +45,4 @@ func newCheckProcessCommand() *cobra.Command {
 			return daemon.RunCheckProcess(command.Context(), command.InOrStdin(), command.ErrOrStderr())
 		},
 	}
-}
-
-func addConfigFlag(command *cobra.Command, target *string) {
-	command.Flags().StringVar(target, "config", "", "the node's configuration `FILE`, as written by init (required)")
-	requireFlags(command, "config")
-	cobra.CheckErr(command.MarkFlagFilename("config", "json"))
 }

@@ -1,3 +1,5 @@
+//go:build linux
+
 package cli
 
 import (
@@ -14,12 +16,8 @@ import (
 	"polaris.example/grantd/internal/ops/supervisor"
 )
 
-const (
-	superviseCommandName = "supervise"
-	admitCommandName     = "admit"
-	// defaultAdmissionTimeout equals the default LoginGraceTime of sshd.
-	defaultAdmissionTimeout = 2 * time.Minute
-)
+// defaultAdmissionTimeout equals the default LoginGraceTime of sshd.
+const defaultAdmissionTimeout = 2 * time.Minute
 
 // admissionReply answers the client.Query that admit sends to supervise. The zero value admits.
 type admissionReply struct {

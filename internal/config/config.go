@@ -16,7 +16,6 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/protocol/clock"
-	"polaris.example/grantd/internal/replica/witness"
 )
 
 // Values of Config.HostClock.
@@ -29,8 +28,8 @@ const (
 
 // Values of Config.WitnessSource.
 const (
-	WitnessSourceKernel    = witness.SourceKernel
-	WitnessSourceSimulated = witness.SourceSimulated
+	WitnessSourceKernel    = clock.SourceKernel
+	WitnessSourceSimulated = clock.SourceSimulated
 )
 
 // DefaultMaxClockUncertainty applies when the file has no max_clock_uncertainty.

@@ -8,7 +8,7 @@ import (
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/protocol"
 	"polaris.example/grantd/internal/protocol/clock"
-	"polaris.example/grantd/internal/replica"
+	"polaris.example/grantd/internal/state"
 	"polaris.example/grantd/internal/state/access"
 	"polaris.example/grantd/internal/state/queries"
 	"polaris.example/grantd/internal/state/tables"
@@ -51,8 +51,8 @@ func (NoopBackend) Read(context.Context, *wire.Caller, func(*queries.Reader, mod
 }
 
 // GetAppliedState refuses.
-func (NoopBackend) GetAppliedState() (replica.AppliedState, *apierror.Error) {
-	return replica.AppliedState{}, errNoState
+func (NoopBackend) GetAppliedState() (state.AppliedState, *apierror.Error) {
+	return state.AppliedState{}, errNoState
 }
 
 // GetStatus describes a ready node.

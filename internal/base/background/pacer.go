@@ -1,11 +1,7 @@
 // Package background makes long computations yield their core to the threads that answer calls.
 package background
 
-import (
-	"time"
-
-	"golang.org/x/sys/unix"
-)
+import "time"
 
 const (
 	// workSlice is about the longest time for which another thread waits for the core.
@@ -40,7 +36,7 @@ func (p *Pacer) YieldIfDue() {
 		return
 	}
 	start := time.Now()
-	_, _, _ = unix.Syscall(unix.SYS_SCHED_YIELD, 0, 0, 0) // It cannot fail on Linux.
+	yieldThread()
 	time.Sleep(p.computePause(time.Since(start)))
 	p.resumedAt = time.Now()
 }

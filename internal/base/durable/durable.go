@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"runtime"
 )
 
 // temporaryName is fixed, so that the next WriteFile replaces the file that a crash has left.
@@ -14,6 +15,9 @@ const temporaryName = "temporary"
 
 // SyncDirectory makes the creations, renames and deletions in the directory at path durable.
 func SyncDirectory(path string) error {
+	if runtime.GOOS == "windows" {
+		return nil // Windows cannot sync a directory that is open for reading, and NTFS journals its changes.
+	}
 	directory, err := os.Open(path)
 	if err != nil {
 		return err

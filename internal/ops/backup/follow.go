@@ -15,10 +15,10 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sys/unix"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/base/durable"
+	"polaris.example/grantd/internal/base/filelock"
 	"polaris.example/grantd/internal/base/wait"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
@@ -122,7 +122,7 @@ func lockDirectory(path string) (io.Closer, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := unix.Flock(int(lock.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+	if err := filelock.TryLockFile(lock); err != nil {
 		return nil, errors.Join(fmt.Errorf(`lock %s, which another "grantd backup follow" may be using: %w`, path, err), lock.Close())
 	}
 	return lock, nil

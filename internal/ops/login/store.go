@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	"polaris.example/grantd/internal/base/filelock"
 	"polaris.example/grantd/internal/config"
 	"polaris.example/grantd/internal/server/oidc"
 )
@@ -100,13 +101,10 @@ func (s *Store) withLock(change func() error) error {
 	if err := os.MkdirAll(filepath.Dir(s.path), 0o700); err != nil {
 		return err
 	}
-	directory, err := os.Open(filepath.Dir(s.path))
+	lock, err := filelock.LockDirectory(filepath.Dir(s.path))
 	if err != nil {
-		return err
+		return fmt.Errorf("lock %s: %w", filepath.Dir(s.path), err)
 	}
-	defer directory.Close()
-	if err := syscall.Flock(int(directory.Fd()), syscall.LOCK_EX); err != nil {
-		return fmt.Errorf("lock %s: %w", directory.Name(), err)
-	}
+	defer lock.Close()
 	return change()
 }

@@ -3,9 +3,6 @@ package resources
 
 import (
 	"cmp"
-	"fmt"
-
-	"golang.org/x/sys/unix"
 
 	pb "polaris.example/grantd/api/grantdv1"
 )
@@ -14,16 +11,6 @@ const mebibyte = 1 << 20
 
 // Capacity describes a file system, or the memory of a machine or a control group.
 type Capacity struct{ TotalBytes, AvailableBytes uint64 }
-
-// ReadDiskCapacity describes the file system of directory. As in df, reserved blocks count neither as used nor as available.
-func ReadDiskCapacity(directory string) (Capacity, error) {
-	var fileSystem unix.Statfs_t
-	if err := unix.Statfs(directory, &fileSystem); err != nil {
-		return Capacity{}, fmt.Errorf("get the size of the file system of %s: %w", directory, err)
-	}
-	blockBytes := uint64(fileSystem.Bsize)
-	return Capacity{(fileSystem.Bavail + fileSystem.Blocks - fileSystem.Bfree) * blockBytes, fileSystem.Bavail * blockBytes}, nil
-}
 
 // GetDiskReserve returns the default reserve of a file system. The minimum holds the writes in flight, a flush and a compaction.
 func GetDiskReserve(totalBytes uint64) uint64 {

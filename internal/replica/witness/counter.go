@@ -13,7 +13,7 @@ import (
 
 // RunCounter is Run for the machine of an agent, which needs only the counter. No node trusts its key.
 func RunCounter(ctx context.Context, options Options) error {
-	options.Key, options.Source = ed25519.NewKeyFromSeed(readRandomBytes(ed25519.SeedSize)), SourceKernel
+	options.Key, options.Source = ed25519.NewKeyFromSeed(readRandomBytes(ed25519.SeedSize)), clock.SourceKernel
 	return Run(ctx, options)
 }
 

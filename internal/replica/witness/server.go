@@ -35,7 +35,7 @@ type Options struct {
 	ClusterID, Node string
 	Key             ed25519.PrivateKey
 	SocketPath      string
-	// Source is SourceKernel or SourceSimulated.
+	// Source is clock.SourceKernel or clock.SourceSimulated.
 	Source string
 	// AllowFaults enables SetFault and FaultFile.
 	AllowFaults bool

@@ -8,14 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"polaris.example/grantd/internal/model"
-)
-
-// The values of Options.Source.
-const (
-	// SourceKernel is the kernel's disciplined clock and its error bound.
-	SourceKernel = "kernel"
-	// SourceSimulated takes the wall clock for true time. It is for clusters on one machine.
-	SourceSimulated = "simulated"
+	"polaris.example/grantd/internal/protocol/clock"
 )
 
 const (
@@ -42,12 +35,12 @@ type timeSource func() (model.Interval, error)
 
 func findTimeSource(name string) (timeSource, error) {
 	switch name {
-	case SourceKernel:
+	case clock.SourceKernel:
 		return new(kernelSource).readTime, nil
-	case SourceSimulated:
+	case clock.SourceSimulated:
 		return readSimulatedTime, nil
 	default:
-		return nil, fmt.Errorf("witness source %q is not %q or %q", name, SourceKernel, SourceSimulated)
+		return nil, fmt.Errorf("witness source %q is not %q or %q", name, clock.SourceKernel, clock.SourceSimulated)
 	}
 }
 

@@ -36,7 +36,7 @@ func newOptions(t *testing.T) Options {
 	t.Chdir(t.TempDir())
 	return Options{
 		ClusterID: "cluster", Node: "a1", Key: testKey, SocketPath: "witness.sock",
-		Source: SourceSimulated, AllowFaults: true, Logger: testLogger,
+		Source: clock.SourceSimulated, AllowFaults: true, Logger: testLogger,
 	}
 }
 
@@ -372,7 +372,7 @@ func FuzzHandleRequest(f *testing.F) {
 		packet, _ := request.MarshalVT()
 		f.Add(packet)
 	}
-	witness, err := newServer(Options{Key: testKey, Source: SourceSimulated, AllowFaults: true, Logger: testLogger})
+	witness, err := newServer(Options{Key: testKey, Source: clock.SourceSimulated, AllowFaults: true, Logger: testLogger})
 	if err != nil {
 		f.Fatal(err)
 	}

@@ -7,10 +7,7 @@ import (
 	"io"
 	"net"
 	"slices"
-	"syscall"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"polaris.example/grantd/internal/server/admission"
 )
@@ -145,20 +142,4 @@ func (c *Connection) admitHandshake(ctx context.Context) error {
 		return net.ErrClosed
 	}
 	return nil
-}
-
-// isDisconnected reports whether either side has closed socket, even if it has unread input.
-func isDisconnected(socket net.Conn) bool {
-	source, hasDescriptor := socket.(syscall.Conn)
-	if !hasDescriptor {
-		return false
-	}
-	raw, err := source.SyscallConn()
-	eventCount := 0
-	if err == nil {
-		err = raw.Control(func(descriptor uintptr) {
-			eventCount, _ = unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLRDHUP}}, 0)
-		})
-	}
-	return err != nil || eventCount > 0
 }

@@ -10,8 +10,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"polaris.example/grantd/internal/base/panics"
 	"polaris.example/grantd/internal/server/eventloop"
 )
@@ -38,13 +36,6 @@ const (
 	// minStaleAge lets a client without a valid certificate read the refusal that says so.
 	minStaleAge = 5 * time.Second
 )
-
-// GetConnectionLimit returns the limit of each of the two listeners. A replica that cannot open a file halts.
-func GetConnectionLimit() (int, error) {
-	var descriptors unix.Rlimit
-	err := unix.Getrlimit(unix.RLIMIT_NOFILE, &descriptors)
-	return int(min(MaxConnections, (descriptors.Cur-min(reservedDescriptorCount, descriptors.Cur*3/4))/2)), err
-}
 
 // Listener bounds the connections of one port. Anonymous ones get a small part, in
 // which a new connection evicts the oldest, so that they cannot keep callers out.

@@ -7,8 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"polaris.example/grantd/internal/base/panics"
 )
 
@@ -142,16 +140,16 @@ func (c *Connection) runAfterEnd(run func()) {
 
 func (c *Connection) handleEvents(events uint32) {
 	socket := c.endpoint.Socket
-	if events&(unix.EPOLLERR|unix.EPOLLHUP) != 0 || len(socket.unsent) > 0 && socket.sendUnsent() != nil {
+	if events&closeEvents != 0 || len(socket.unsent) > 0 && socket.sendUnsent() != nil {
 		c.Close()
 		return
 	}
-	if events&(unix.EPOLLIN|unix.EPOLLRDHUP) != 0 {
+	if events&(inputEvent|inputEndEvent) != 0 {
 		if !c.hasUnhandledInput() {
 			c.inputReadyAt = c.loop.now
 		}
 		c.mayHaveInput, socket.mayHaveInput = true, true
-		socket.hasPeerFinished = socket.hasPeerFinished || events&unix.EPOLLRDHUP != 0
+		socket.hasPeerFinished = socket.hasPeerFinished || events&inputEndEvent != 0
 	}
 	if c.isQueued {
 		c.queue.updatePromotion(c)

@@ -7,6 +7,8 @@
 // Nothing on a loop may block. Work that waits resumes through Connection.Post, and work that
 // needs a blocking socket or much time moves to a goroutine through Connection.LeaveLoop.
 //
+// Other systems than Linux get a slower poller that is built on goroutines. The build tag portable_poller selects it on Linux, for tests.
+//
 // journal/decisions/event-loops.md has the alternatives and the measurements.
 package eventloop
 

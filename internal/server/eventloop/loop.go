@@ -4,8 +4,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
 const (
@@ -189,7 +187,7 @@ func (l *loop) wakeConnections() {
 // registerConnection continues c, whose socket is detached from the runtime.
 func (l *loop) registerConnection(c *Connection) {
 	socket := c.endpoint.Socket
-	if l.poller.addDescriptor(socket.descriptor, socketEvents) != nil {
+	if l.poller.addSocket(socket) != nil {
 		c.Close()
 		return
 	}
@@ -197,7 +195,7 @@ func (l *loop) registerConnection(c *Connection) {
 	c.state, c.queue = stateOnLoop, l.scheduler.addConnection(c.caller)
 	c.needsInput, c.isPaused = false, false
 	// TLS may hold input of which no event tells.
-	c.handleEvents(unix.EPOLLIN)
+	c.handleEvents(inputEvent)
 }
 
 func (l *loop) unregisterConnection(c *Connection) {

@@ -9,8 +9,6 @@ import (
 	"path/filepath"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"polaris.example/grantd/internal/config"
 )
 
@@ -31,13 +29,6 @@ func (v *Verifier) UseKeyCache(directory string) {
 	if err := v.loadKeys(); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		v.logger.Info("ignoring the saved keys of the identity provider", "error", err)
 	}
-}
-
-func readBootClock() (bootID string, now time.Duration, err error) {
-	content, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
-	var reading unix.Timespec
-	err = errors.Join(err, unix.ClockGettime(unix.CLOCK_BOOTTIME, &reading))
-	return string(content), time.Duration(reading.Nano()), err
 }
 
 func (v *Verifier) loadKeys() error {

@@ -7,7 +7,7 @@ import (
 
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
-	"polaris.example/grantd/internal/replica"
+	"polaris.example/grantd/internal/state"
 	"polaris.example/grantd/internal/state/feed"
 	"polaris.example/grantd/internal/state/index"
 	"polaris.example/grantd/internal/wire"
@@ -86,7 +86,7 @@ func listKeys(snapshot *index.Snapshot, query model.Query, records []model.ID) (
 type changeSet map[key]impact
 
 // readChanges returns the changes of the check index from previous to next.
-func readChanges(previous, next replica.AppliedState) (changeSet, *apierror.Error) {
+func readChanges(previous, next state.AppliedState) (changeSet, *apierror.Error) {
 	entries, err := next.Machine.GetFeedLog().ReadEntries(previous.Summary.GetCursor(), next.Summary.Index)
 	if err != nil || next.Machine != previous.Machine {
 		return nil, errStateReplaced

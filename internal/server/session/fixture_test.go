@@ -15,8 +15,8 @@ import (
 	"polaris.example/grantd/internal/base/wait"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
-	"polaris.example/grantd/internal/replica"
 	"polaris.example/grantd/internal/server/admission"
+	"polaris.example/grantd/internal/state"
 	"polaris.example/grantd/internal/state/queries"
 	"polaris.example/grantd/internal/state/statetest"
 	"polaris.example/grantd/internal/wire"
@@ -26,7 +26,7 @@ import (
 type fakeReplica struct {
 	mutex sync.Mutex
 	// acknowledged and interval are the cluster's. A read brings applied up to the acknowledged state of its start.
-	applied, acknowledged replica.AppliedState
+	applied, acknowledged state.AppliedState
 	interval              model.Interval
 	roundTrip             time.Duration
 	readFailure           *apierror.Error
@@ -61,7 +61,7 @@ func (r *fakeReplica) Read(ctx context.Context, caller *wire.Caller, query func(
 	return query(&queries.Reader{}, interval)
 }
 
-func (r *fakeReplica) GetAppliedState() (applied replica.AppliedState, _ *apierror.Error) {
+func (r *fakeReplica) GetAppliedState() (applied state.AppliedState, _ *apierror.Error) {
 	r.editState(func() { applied = r.applied })
 	return applied, nil
 }
@@ -95,7 +95,7 @@ func runWithFixture(t *testing.T, test func(*fixture)) {
 // acknowledgeWrites leaves the replica behind the cluster until its next read.
 func (f *fixture) acknowledgeWrites() {
 	f.replica.editState(func() {
-		f.replica.acknowledged, f.replica.interval = replica.AppliedState{Machine: f.Machine, Summary: f.Machine.GetSummary()}, f.GetInterval()
+		f.replica.acknowledged, f.replica.interval = state.AppliedState{Machine: f.Machine, Summary: f.Machine.GetSummary()}, f.GetInterval()
 	})
 }
 

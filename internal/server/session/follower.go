@@ -10,8 +10,8 @@ import (
 	"polaris.example/grantd/internal/base/panics"
 	"polaris.example/grantd/internal/base/wait"
 	"polaris.example/grantd/internal/model/apierror"
-	"polaris.example/grantd/internal/replica"
 	"polaris.example/grantd/internal/server/check"
+	"polaris.example/grantd/internal/state"
 )
 
 // pollInterval is how often a follower looks for newly applied entries.
@@ -19,7 +19,7 @@ const pollInterval = 10 * time.Millisecond
 
 // version is one state of the replica that a follower has seen.
 type version struct {
-	replica.AppliedState
+	state.AppliedState
 	// changes led from the previous version to this one.
 	changes changeSet
 	// next is guarded by dependents.mutex.

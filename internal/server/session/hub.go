@@ -14,8 +14,8 @@ import (
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
-	"polaris.example/grantd/internal/replica"
 	"polaris.example/grantd/internal/server/admission"
+	"polaris.example/grantd/internal/state"
 	"polaris.example/grantd/internal/state/queries"
 	"polaris.example/grantd/internal/wire"
 )
@@ -23,7 +23,7 @@ import (
 // Replica is the part of *replica.Replica, which documents the methods, that sessions need.
 type Replica interface {
 	Read(ctx context.Context, caller *wire.Caller, query func(*queries.Reader, model.Interval) error) error
-	GetAppliedState() (replica.AppliedState, *apierror.Error)
+	GetAppliedState() (state.AppliedState, *apierror.Error)
 	GetReadiness() *apierror.Error
 }
 

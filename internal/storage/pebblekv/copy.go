@@ -9,7 +9,6 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sys/unix"
 )
 
 // CopyStores copies the stores of the volume in sourceDirectory, which no process may have open, into
@@ -18,7 +17,7 @@ func CopyStores(sourceDirectory, targetDirectory string) error {
 	lock, err := os.Open(filepath.Join(sourceDirectory, lockFileName))
 	if err == nil {
 		defer lock.Close()
-		err = unix.FcntlFlock(lock.Fd(), unix.F_SETLK, &unix.Flock_t{Type: unix.F_RDLCK})
+		err = lockForReading(lock)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return newLockError(sourceDirectory, err)

@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"sync"
 	"unsafe"
-
-	"golang.org/x/sys/unix"
 )
 
 const hugePageBytes = 2 << 20
@@ -57,7 +55,7 @@ func (m *Memory) allocateBytes(offset int64, size int) unsafe.Pointer {
 	if size < hugePageBytes {
 		return unsafe.Pointer(unsafe.SliceData(make([]uint64, size/8)))
 	}
-	mapping, err := unix.Mmap(-1, 0, size+hugePageBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
+	mapping, err := mapMemory(size + hugePageBytes)
 	if err != nil {
 		// Out of memory, which is fatal on the Go heap as well.
 		panic(fmt.Sprintf("index: mapping %d bytes for the check index: %v", size, err))
@@ -85,6 +83,6 @@ func (m *Memory) ReleaseRegions() {
 		m.Shared.Release()
 	}
 	for _, mapping := range m.mappings {
-		_ = unix.Munmap(mapping) // Fails only for a slice that Mmap did not return.
+		unmapMemory(mapping)
 	}
 }

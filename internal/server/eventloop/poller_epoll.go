@@ -1,3 +1,5 @@
+//go:build linux && !portable_poller
+
 package eventloop
 
 import (
@@ -13,6 +15,8 @@ const (
 	maxEventCount = 256
 	// socketEvents are edge-triggered, so that a backlog of ready sockets adds nothing to a poll.
 	socketEvents = unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDHUP | unix.EPOLLET
+
+	inputEvent, inputEndEvent, closeEvents = unix.EPOLLIN, unix.EPOLLRDHUP, unix.EPOLLERR | unix.EPOLLHUP
 )
 
 // poller is an epoll instance that another goroutine can wake.
@@ -41,6 +45,10 @@ func newPoller() (*poller, error) {
 
 func (p *poller) closeDescriptors() {
 	_, _ = unix.Close(p.descriptor), unix.Close(p.wakeupDescriptor) // They are released in any case.
+}
+
+func (p *poller) addSocket(socket *Socket) error {
+	return p.addDescriptor(socket.descriptor, socketEvents)
 }
 
 func (p *poller) addDescriptor(descriptor int, events uint32) error {

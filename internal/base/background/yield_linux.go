@@ -1,0 +1,7 @@
+package background
+
+import "golang.org/x/sys/unix"
+
+func yieldThread() {
+	_, _, _ = unix.Syscall(unix.SYS_SCHED_YIELD, 0, 0, 0) // It cannot fail on Linux.
+}
