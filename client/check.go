@@ -34,13 +34,15 @@ const (
 	Expired           = pb.Reason_EXPIRED
 	NotYetValid       = pb.Reason_NOT_YET_VALID
 	ValidityUncertain = pb.Reason_VALIDITY_UNCERTAIN
+	DeniedByRule      = pb.Reason_DENIED_BY_RULE
 )
 
 // Decision is the answer to a [Query]. The zero value, returned with every error, denies.
 type Decision struct {
 	Allowed bool
 	Reason  Reason
-	// GrantID and ExpiresAt describe the grant that decided the check; zero for NoGrant.
+	// GrantID and ExpiresAt describe the grant that decided the check; zero for NoGrant and DeniedByRule.
+	// An allow expires no later than a scheduled deny rule starts.
 	GrantID   string
 	ExpiresAt time.Time
 	// Index is the log index as of which the answer holds.

@@ -33,6 +33,7 @@ func (c *Client) ListActions(ctx context.Context, request *pb.ListActionsRequest
 }
 
 // ListAllActions iterates over the results of every page, and ends after an error.
+// Deny rules can exclude actions from a result "*". Only [Client.ListActions] reports those.
 func (c *Client) ListAllActions(ctx context.Context, request *pb.ListActionsRequest) iter.Seq2[string, error] {
 	return iteratePages(ctx, request, c.ListActions, (*pb.ListActionsResponse).GetActions)
 }

@@ -266,6 +266,9 @@ func (f *authorizationFixture) listGroupCases() []authorizationCase {
 		{"ListActionSets", &pb.ListActionSetsRequest{}, authenticated},
 		{"RemoveActions", actionSet, admins},
 		{"DeleteActionSet", &pb.DeleteActionSetRequest{Name: name}, admins},
+		{"PutDenyRule", &pb.PutDenyRuleRequest{Name: name, Resource: name, Actions: []string{name}, Ttl: durationpb.New(time.Hour)}, admins},
+		{"ListDenyRules", &pb.ListDenyRulesRequest{}, withAdmins(roleAuditor, roleChecker)},
+		{"DeleteDenyRule", &pb.DeleteDenyRuleRequest{Name: name}, admins},
 		{"MigrateDelegations", &pb.MigrateDelegationsRequest{}, admins},
 	}
 }

@@ -56,6 +56,9 @@ const (
 	// An update that only added to an entitlement, and one that removed something and so ended its pending requests.
 	Change_ENTITLEMENT_UPDATED  Change_Kind = 30
 	Change_ENTITLEMENT_NARROWED Change_Kind = 31
+	// The one rule in deny_rules was created or replaced, or deleted. No event announces its start or its expiry.
+	Change_DENY_RULE_PUT     Change_Kind = 40
+	Change_DENY_RULE_DELETED Change_Kind = 41
 )
 
 // Enum value maps for Change_Kind.
@@ -85,6 +88,8 @@ var (
 		27: "ACTION_SET_CHANGED",
 		30: "ENTITLEMENT_UPDATED",
 		31: "ENTITLEMENT_NARROWED",
+		40: "DENY_RULE_PUT",
+		41: "DENY_RULE_DELETED",
 	}
 	Change_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED":     0,
@@ -111,6 +116,8 @@ var (
 		"ACTION_SET_CHANGED":   27,
 		"ENTITLEMENT_UPDATED":  30,
 		"ENTITLEMENT_NARROWED": 31,
+		"DENY_RULE_PUT":        40,
+		"DENY_RULE_DELETED":    41,
 	}
 )
 
@@ -797,7 +804,9 @@ type Change struct {
 	// The actions that left an action set.
 	RemovedActions []string `protobuf:"bytes,24,rep,name=removed_actions,json=removedActions,proto3" json:"removed_actions,omitempty"`
 	// Each "*" segment of resource matches any one segment.
-	HasWildcards  bool `protobuf:"varint,25,opt,name=has_wildcards,json=hasWildcards,proto3" json:"has_wildcards,omitempty"`
+	HasWildcards bool `protobuf:"varint,25,opt,name=has_wildcards,json=hasWildcards,proto3" json:"has_wildcards,omitempty"`
+	// The deny rules that changed. A change of an action set names those that gained actions.
+	DenyRules     []string `protobuf:"bytes,26,rep,name=deny_rules,json=denyRules,proto3" json:"deny_rules,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -949,6 +958,13 @@ func (x *Change) GetHasWildcards() bool {
 		return x.HasWildcards
 	}
 	return false
+}
+
+func (x *Change) GetDenyRules() []string {
+	if x != nil {
+		return x.DenyRules
+	}
+	return nil
 }
 
 // QueryAuditRequest selects the events that match every filter that is set.
@@ -1751,7 +1767,7 @@ const file_grantd_v1_audit_proto_rawDesc = "" +
 	"\x06change\x18\x04 \x01(\v2\x11.grantd.v1.ChangeR\x06change\x12P\n" +
 	"\x16refusals_omitted_until\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x14refusalsOmittedUntil\x12@\n" +
 	"\x12additional_changes\x18\x06 \x03(\v2\x11.grantd.v1.ChangeR\x11additionalChanges\x12#\n" +
-	"\rencoded_write\x18\a \x01(\fR\fencodedWrite\"\xe6\b\n" +
+	"\rencoded_write\x18\a \x01(\fR\fencodedWrite\"\xaf\t\n" +
 	"\x06Change\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.grantd.v1.Change.KindR\x04kind\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x1a\n" +
@@ -1774,7 +1790,9 @@ const file_grantd_v1_audit_proto_rawDesc = "" +
 	"\vaction_sets\x18\x17 \x03(\tR\n" +
 	"actionSets\x12'\n" +
 	"\x0fremoved_actions\x18\x18 \x03(\tR\x0eremovedActions\x12#\n" +
-	"\rhas_wildcards\x18\x19 \x01(\bR\fhasWildcards\"\x8f\x04\n" +
+	"\rhas_wildcards\x18\x19 \x01(\bR\fhasWildcards\x12\x1d\n" +
+	"\n" +
+	"deny_rules\x18\x1a \x03(\tR\tdenyRules\"\xb9\x04\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rGRANT_CREATED\x10\x01\x12\x11\n" +
@@ -1800,7 +1818,9 @@ const file_grantd_v1_audit_proto_rawDesc = "" +
 	"\x12MEMBERSHIP_EXPIRED\x10\x1a\x12\x16\n" +
 	"\x12ACTION_SET_CHANGED\x10\x1b\x12\x17\n" +
 	"\x13ENTITLEMENT_UPDATED\x10\x1e\x12\x18\n" +
-	"\x14ENTITLEMENT_NARROWED\x10\x1f\"\x89\x03\n" +
+	"\x14ENTITLEMENT_NARROWED\x10\x1f\x12\x11\n" +
+	"\rDENY_RULE_PUT\x10(\x12\x15\n" +
+	"\x11DENY_RULE_DELETED\x10)\"\x89\x03\n" +
 	"\x11QueryAuditRequest\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x1a\n" +
 	"\bresource\x18\x02 \x01(\tR\bresource\x129\n" +

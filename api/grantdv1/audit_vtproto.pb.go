@@ -561,6 +561,17 @@ func (m *Change) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.DenyRules) > 0 {
+		for iNdEx := len(m.DenyRules) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.DenyRules[iNdEx])
+			copy(dAtA[i:], m.DenyRules[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DenyRules[iNdEx])))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xd2
+		}
+	}
 	if m.HasWildcards {
 		i--
 		if m.HasWildcards {
@@ -1695,6 +1706,12 @@ func (m *Change) SizeVT() (n int) {
 	}
 	if m.HasWildcards {
 		n += 3
+	}
+	if len(m.DenyRules) > 0 {
+		for _, s := range m.DenyRules {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3908,6 +3925,38 @@ func (m *Change) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasWildcards = bool(v != 0)
+		case 26:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DenyRules", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DenyRules = append(m.DenyRules, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -85,6 +85,8 @@ const (
 	Reason_VALIDITY_UNCERTAIN Reason = 6
 	// Not decided yet; ask again. Only a batch with allow_pending returns it.
 	Reason_PENDING Reason = 7
+	// A grant would allow, and a deny rule overrides it.
+	Reason_DENIED_BY_RULE Reason = 8
 )
 
 // Enum value maps for Reason.
@@ -98,6 +100,7 @@ var (
 		5: "NOT_YET_VALID",
 		6: "VALIDITY_UNCERTAIN",
 		7: "PENDING",
+		8: "DENIED_BY_RULE",
 	}
 	Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED": 0,
@@ -108,6 +111,7 @@ var (
 		"NOT_YET_VALID":      5,
 		"VALIDITY_UNCERTAIN": 6,
 		"PENDING":            7,
+		"DENIED_BY_RULE":     8,
 	}
 )
 
@@ -189,7 +193,7 @@ func (x Ending_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Ending_Cause.Descriptor instead.
 func (Ending_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_grantd_v1_check_proto_rawDescGZIP(), []int{9, 0}
+	return file_grantd_v1_check_proto_rawDescGZIP(), []int{10, 0}
 }
 
 type CheckRequest struct {
@@ -265,8 +269,9 @@ type CheckResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Allowed bool                   `protobuf:"varint,1,opt,name=allowed,proto3" json:"allowed,omitempty"`
 	Reason  Reason                 `protobuf:"varint,2,opt,name=reason,proto3,enum=grantd.v1.Reason" json:"reason,omitempty"`
-	// The grant that decided the check; empty for NO_GRANT.
-	GrantId   string                 `protobuf:"bytes,3,opt,name=grant_id,json=grantId,proto3" json:"grant_id,omitempty"`
+	// The grant that decided the check; empty for NO_GRANT and DENIED_BY_RULE.
+	GrantId string `protobuf:"bytes,3,opt,name=grant_id,json=grantId,proto3" json:"grant_id,omitempty"`
+	// The end of that grant and its memberships or, for an allow, the start of a deny rule if that is earlier.
 	ExpiresAt *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
 	// A released log index as of which the answer holds. It can trail an
 	// acknowledged write that does not change this answer.
@@ -698,8 +703,10 @@ type ExplainResponse struct {
 	// Set if scheduled grants or memberships continue an allow beyond every allowing candidate. Checks then allow
 	// at least until this time, unless a write ends the access or the clock's interval widens.
 	ContinuesUntil *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=continues_until,json=continuesUntil,proto3" json:"continues_until,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Up to 20 unexpired deny rules that cover the action and the path, those that deny first.
+	DenyRules     []*ExplainedDenyRule `protobuf:"bytes,5,rep,name=deny_rules,json=denyRules,proto3" json:"deny_rules,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ExplainResponse) Reset() {
@@ -760,6 +767,74 @@ func (x *ExplainResponse) GetContinuesUntil() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *ExplainResponse) GetDenyRules() []*ExplainedDenyRule {
+	if x != nil {
+		return x.DenyRules
+	}
+	return nil
+}
+
+type ExplainedDenyRule struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Rule  *DenyRule              `protobuf:"bytes,1,opt,name=rule,proto3" json:"rule,omitempty"`
+	// False if the rule has not started, or if the subject is in one of its except_groups.
+	Denies        bool   `protobuf:"varint,2,opt,name=denies,proto3" json:"denies,omitempty"`
+	Explanation   string `protobuf:"bytes,3,opt,name=explanation,proto3" json:"explanation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExplainedDenyRule) Reset() {
+	*x = ExplainedDenyRule{}
+	mi := &file_grantd_v1_check_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExplainedDenyRule) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExplainedDenyRule) ProtoMessage() {}
+
+func (x *ExplainedDenyRule) ProtoReflect() protoreflect.Message {
+	mi := &file_grantd_v1_check_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExplainedDenyRule.ProtoReflect.Descriptor instead.
+func (*ExplainedDenyRule) Descriptor() ([]byte, []int) {
+	return file_grantd_v1_check_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ExplainedDenyRule) GetRule() *DenyRule {
+	if x != nil {
+		return x.Rule
+	}
+	return nil
+}
+
+func (x *ExplainedDenyRule) GetDenies() bool {
+	if x != nil {
+		return x.Denies
+	}
+	return false
+}
+
+func (x *ExplainedDenyRule) GetExplanation() string {
+	if x != nil {
+		return x.Explanation
+	}
+	return ""
+}
+
 type ExplainedGrant struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The candidate first, then its ancestors up to the root.
@@ -769,7 +844,7 @@ type ExplainedGrant struct {
 	Explanation string `protobuf:"bytes,3,opt,name=explanation,proto3" json:"explanation,omitempty"`
 	// The best path from the subject to the candidate's group. Empty for a grant of the subject itself.
 	Path []*PathLink `protobuf:"bytes,4,rep,name=path,proto3" json:"path,omitempty"`
-	// The earliest end among the candidate and the path.
+	// The earliest end among the candidate and the path or, for ALLOWED, the start of a deny rule if that is earlier.
 	ExpiresAt *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
 	// Set for REVOKED and EXPIRED, unless the link that ended is an ancestor that the caller may not see.
 	Ending        *Ending `protobuf:"bytes,6,opt,name=ending,proto3" json:"ending,omitempty"`
@@ -779,7 +854,7 @@ type ExplainedGrant struct {
 
 func (x *ExplainedGrant) Reset() {
 	*x = ExplainedGrant{}
-	mi := &file_grantd_v1_check_proto_msgTypes[8]
+	mi := &file_grantd_v1_check_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -791,7 +866,7 @@ func (x *ExplainedGrant) String() string {
 func (*ExplainedGrant) ProtoMessage() {}
 
 func (x *ExplainedGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_check_proto_msgTypes[8]
+	mi := &file_grantd_v1_check_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -804,7 +879,7 @@ func (x *ExplainedGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainedGrant.ProtoReflect.Descriptor instead.
 func (*ExplainedGrant) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_check_proto_rawDescGZIP(), []int{8}
+	return file_grantd_v1_check_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ExplainedGrant) GetChain() []*Grant {
@@ -873,7 +948,7 @@ type Ending struct {
 
 func (x *Ending) Reset() {
 	*x = Ending{}
-	mi := &file_grantd_v1_check_proto_msgTypes[9]
+	mi := &file_grantd_v1_check_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -885,7 +960,7 @@ func (x *Ending) String() string {
 func (*Ending) ProtoMessage() {}
 
 func (x *Ending) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_check_proto_msgTypes[9]
+	mi := &file_grantd_v1_check_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -898,7 +973,7 @@ func (x *Ending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ending.ProtoReflect.Descriptor instead.
 func (*Ending) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_check_proto_rawDescGZIP(), []int{9}
+	return file_grantd_v1_check_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Ending) GetCause() Ending_Cause {
@@ -982,7 +1057,7 @@ var File_grantd_v1_check_proto protoreflect.FileDescriptor
 
 const file_grantd_v1_check_proto_rawDesc = "" +
 	"\n" +
-	"\x15grantd/v1/check.proto\x12\tgrantd.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x16grantd/v1/lookup.proto\x1a\x15grantd/v1/model.proto\"\x96\x01\n" +
+	"\x15grantd/v1/check.proto\x12\tgrantd.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x16grantd/v1/lookup.proto\x1a\x15grantd/v1/model.proto\x1a\x16grantd/v1/policy.proto\"\x96\x01\n" +
 	"\fCheckRequest\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x16\n" +
 	"\x06action\x18\x02 \x01(\tR\x06action\x12\x1a\n" +
@@ -1018,14 +1093,20 @@ const file_grantd_v1_check_proto_rawDesc = "" +
 	"\x06reason\x18\x02 \x01(\x0e2\x11.grantd.v1.ReasonR\x06reason\x12\x19\n" +
 	"\bgrant_id\x18\x03 \x01(\tR\agrantId\x121\n" +
 	"\x15expires_at_unix_nanos\x18\x04 \x01(\x10R\x12expiresAtUnixNanos\x12&\n" +
-	"\x05error\x18\x05 \x01(\v2\x10.grantd.v1.ErrorR\x05error\"\xe5\x01\n" +
+	"\x05error\x18\x05 \x01(\v2\x10.grantd.v1.ErrorR\x05error\"\xa2\x02\n" +
 	"\x0fExplainResponse\x124\n" +
 	"\bdecision\x18\x01 \x01(\v2\x18.grantd.v1.CheckResponseR\bdecision\x129\n" +
 	"\n" +
 	"candidates\x18\x02 \x03(\v2\x19.grantd.v1.ExplainedGrantR\n" +
 	"candidates\x12\x1c\n" +
 	"\ttruncated\x18\x03 \x01(\bR\ttruncated\x12C\n" +
-	"\x0fcontinues_until\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x0econtinuesUntil\"\x94\x02\n" +
+	"\x0fcontinues_until\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x0econtinuesUntil\x12;\n" +
+	"\n" +
+	"deny_rules\x18\x05 \x03(\v2\x1c.grantd.v1.ExplainedDenyRuleR\tdenyRules\"v\n" +
+	"\x11ExplainedDenyRule\x12'\n" +
+	"\x04rule\x18\x01 \x01(\v2\x13.grantd.v1.DenyRuleR\x04rule\x12\x16\n" +
+	"\x06denies\x18\x02 \x01(\bR\x06denies\x12 \n" +
+	"\vexplanation\x18\x03 \x01(\tR\vexplanation\"\x94\x02\n" +
 	"\x0eExplainedGrant\x12&\n" +
 	"\x05chain\x18\x01 \x03(\v2\x10.grantd.v1.GrantR\x05chain\x12)\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x11.grantd.v1.ReasonR\x06reason\x12 \n" +
@@ -1056,7 +1137,7 @@ const file_grantd_v1_check_proto_rawDesc = "" +
 	"\x11HOLDER_REVOCATION\x10\x03*B\n" +
 	"\vConsistency\x12\x1b\n" +
 	"\x17CONSISTENCY_UNSPECIFIED\x10\x00\x12\x16\n" +
-	"\x12CONSISTENCY_QUORUM\x10\x01*\x8d\x01\n" +
+	"\x12CONSISTENCY_QUORUM\x10\x01*\xa1\x01\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aALLOWED\x10\x01\x12\f\n" +
@@ -1065,7 +1146,8 @@ const file_grantd_v1_check_proto_rawDesc = "" +
 	"\aEXPIRED\x10\x04\x12\x11\n" +
 	"\rNOT_YET_VALID\x10\x05\x12\x16\n" +
 	"\x12VALIDITY_UNCERTAIN\x10\x06\x12\v\n" +
-	"\aPENDING\x10\aB%Z#polaris.example/grantd/api/grantdv1b\x06proto3"
+	"\aPENDING\x10\a\x12\x12\n" +
+	"\x0eDENIED_BY_RULE\x10\bB%Z#polaris.example/grantd/api/grantdv1b\x06proto3"
 
 var (
 	file_grantd_v1_check_proto_rawDescOnce sync.Once
@@ -1080,7 +1162,7 @@ func file_grantd_v1_check_proto_rawDescGZIP() []byte {
 }
 
 var file_grantd_v1_check_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_grantd_v1_check_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_grantd_v1_check_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_grantd_v1_check_proto_goTypes = []any{
 	(Consistency)(0),              // 0: grantd.v1.Consistency
 	(Reason)(0),                   // 1: grantd.v1.Reason
@@ -1093,40 +1175,44 @@ var file_grantd_v1_check_proto_goTypes = []any{
 	(*CheckStreamResponse)(nil),   // 8: grantd.v1.CheckStreamResponse
 	(*CheckStreamResult)(nil),     // 9: grantd.v1.CheckStreamResult
 	(*ExplainResponse)(nil),       // 10: grantd.v1.ExplainResponse
-	(*ExplainedGrant)(nil),        // 11: grantd.v1.ExplainedGrant
-	(*Ending)(nil),                // 12: grantd.v1.Ending
-	(*timestamppb.Timestamp)(nil), // 13: google.protobuf.Timestamp
-	(*Interval)(nil),              // 14: grantd.v1.Interval
-	(*Error)(nil),                 // 15: grantd.v1.Error
-	(*Grant)(nil),                 // 16: grantd.v1.Grant
-	(*PathLink)(nil),              // 17: grantd.v1.PathLink
+	(*ExplainedDenyRule)(nil),     // 11: grantd.v1.ExplainedDenyRule
+	(*ExplainedGrant)(nil),        // 12: grantd.v1.ExplainedGrant
+	(*Ending)(nil),                // 13: grantd.v1.Ending
+	(*timestamppb.Timestamp)(nil), // 14: google.protobuf.Timestamp
+	(*Interval)(nil),              // 15: grantd.v1.Interval
+	(*Error)(nil),                 // 16: grantd.v1.Error
+	(*DenyRule)(nil),              // 17: grantd.v1.DenyRule
+	(*Grant)(nil),                 // 18: grantd.v1.Grant
+	(*PathLink)(nil),              // 19: grantd.v1.PathLink
 }
 var file_grantd_v1_check_proto_depIdxs = []int32{
 	0,  // 0: grantd.v1.CheckRequest.consistency:type_name -> grantd.v1.Consistency
 	1,  // 1: grantd.v1.CheckResponse.reason:type_name -> grantd.v1.Reason
-	13, // 2: grantd.v1.CheckResponse.expires_at:type_name -> google.protobuf.Timestamp
-	14, // 3: grantd.v1.CheckResponse.interval:type_name -> grantd.v1.Interval
+	14, // 2: grantd.v1.CheckResponse.expires_at:type_name -> google.protobuf.Timestamp
+	15, // 3: grantd.v1.CheckResponse.interval:type_name -> grantd.v1.Interval
 	3,  // 4: grantd.v1.BatchCheckRequest.checks:type_name -> grantd.v1.CheckRequest
 	4,  // 5: grantd.v1.BatchCheckResponse.results:type_name -> grantd.v1.CheckResponse
 	3,  // 6: grantd.v1.CheckStreamRequest.checks:type_name -> grantd.v1.CheckRequest
 	9,  // 7: grantd.v1.CheckStreamResponse.results:type_name -> grantd.v1.CheckStreamResult
 	1,  // 8: grantd.v1.CheckStreamResult.reason:type_name -> grantd.v1.Reason
-	15, // 9: grantd.v1.CheckStreamResult.error:type_name -> grantd.v1.Error
+	16, // 9: grantd.v1.CheckStreamResult.error:type_name -> grantd.v1.Error
 	4,  // 10: grantd.v1.ExplainResponse.decision:type_name -> grantd.v1.CheckResponse
-	11, // 11: grantd.v1.ExplainResponse.candidates:type_name -> grantd.v1.ExplainedGrant
-	13, // 12: grantd.v1.ExplainResponse.continues_until:type_name -> google.protobuf.Timestamp
-	16, // 13: grantd.v1.ExplainedGrant.chain:type_name -> grantd.v1.Grant
-	1,  // 14: grantd.v1.ExplainedGrant.reason:type_name -> grantd.v1.Reason
-	17, // 15: grantd.v1.ExplainedGrant.path:type_name -> grantd.v1.PathLink
-	13, // 16: grantd.v1.ExplainedGrant.expires_at:type_name -> google.protobuf.Timestamp
-	12, // 17: grantd.v1.ExplainedGrant.ending:type_name -> grantd.v1.Ending
-	2,  // 18: grantd.v1.Ending.cause:type_name -> grantd.v1.Ending.Cause
-	13, // 19: grantd.v1.Ending.ended_at:type_name -> google.protobuf.Timestamp
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	12, // 11: grantd.v1.ExplainResponse.candidates:type_name -> grantd.v1.ExplainedGrant
+	14, // 12: grantd.v1.ExplainResponse.continues_until:type_name -> google.protobuf.Timestamp
+	11, // 13: grantd.v1.ExplainResponse.deny_rules:type_name -> grantd.v1.ExplainedDenyRule
+	17, // 14: grantd.v1.ExplainedDenyRule.rule:type_name -> grantd.v1.DenyRule
+	18, // 15: grantd.v1.ExplainedGrant.chain:type_name -> grantd.v1.Grant
+	1,  // 16: grantd.v1.ExplainedGrant.reason:type_name -> grantd.v1.Reason
+	19, // 17: grantd.v1.ExplainedGrant.path:type_name -> grantd.v1.PathLink
+	14, // 18: grantd.v1.ExplainedGrant.expires_at:type_name -> google.protobuf.Timestamp
+	13, // 19: grantd.v1.ExplainedGrant.ending:type_name -> grantd.v1.Ending
+	2,  // 20: grantd.v1.Ending.cause:type_name -> grantd.v1.Ending.Cause
+	14, // 21: grantd.v1.Ending.ended_at:type_name -> google.protobuf.Timestamp
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_grantd_v1_check_proto_init() }
@@ -1136,13 +1222,14 @@ func file_grantd_v1_check_proto_init() {
 	}
 	file_grantd_v1_lookup_proto_init()
 	file_grantd_v1_model_proto_init()
+	file_grantd_v1_policy_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_grantd_v1_check_proto_rawDesc), len(file_grantd_v1_check_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -24,7 +24,7 @@ var File_grantd_v1_grantd_proto protoreflect.FileDescriptor
 
 const file_grantd_v1_grantd_proto_rawDesc = "" +
 	"\n" +
-	"\x16grantd/v1/grantd.proto\x12\tgrantd.v1\x1a\x15grantd/v1/check.proto\x1a\x17grantd/v1/cluster.proto\x1a\x19grantd/v1/directory.proto\x1a\x15grantd/v1/group.proto\x1a\x16grantd/v1/lookup.proto\x1a\x16grantd/v1/person.proto\x1a\x15grantd/v1/query.proto\x1a\x15grantd/v1/quota.proto\x1a\x15grantd/v1/write.proto2\xfc\b\n" +
+	"\x16grantd/v1/grantd.proto\x12\tgrantd.v1\x1a\x15grantd/v1/check.proto\x1a\x17grantd/v1/cluster.proto\x1a\x19grantd/v1/directory.proto\x1a\x15grantd/v1/group.proto\x1a\x16grantd/v1/lookup.proto\x1a\x16grantd/v1/person.proto\x1a\x16grantd/v1/policy.proto\x1a\x15grantd/v1/query.proto\x1a\x15grantd/v1/quota.proto\x1a\x15grantd/v1/write.proto2\xfc\b\n" +
 	"\x11PermissionService\x128\n" +
 	"\x05Grant\x12\x17.grantd.v1.GrantRequest\x1a\x16.grantd.v1.WriteResult\x12>\n" +
 	"\bDelegate\x12\x1a.grantd.v1.DelegateRequest\x1a\x16.grantd.v1.WriteResult\x128\n" +
@@ -44,7 +44,11 @@ const file_grantd_v1_grantd_proto_rawDesc = "" +
 	"ListGrants\x12\x1c.grantd.v1.ListGrantsRequest\x1a\x1d.grantd.v1.ListGrantsResponse\x12O\n" +
 	"\fListSubjects\x12\x1e.grantd.v1.ListSubjectsRequest\x1a\x1f.grantd.v1.ListSubjectsResponse\x12R\n" +
 	"\rListResources\x12\x1f.grantd.v1.ListResourcesRequest\x1a .grantd.v1.ListResourcesResponse\x12L\n" +
-	"\vListActions\x12\x1d.grantd.v1.ListActionsRequest\x1a\x1e.grantd.v1.ListActionsResponse2\xdc\v\n" +
+	"\vListActions\x12\x1d.grantd.v1.ListActionsRequest\x1a\x1e.grantd.v1.ListActionsResponse2\xf5\x01\n" +
+	"\rPolicyService\x12D\n" +
+	"\vPutDenyRule\x12\x1d.grantd.v1.PutDenyRuleRequest\x1a\x16.grantd.v1.WriteResult\x12J\n" +
+	"\x0eDeleteDenyRule\x12 .grantd.v1.DeleteDenyRuleRequest\x1a\x16.grantd.v1.WriteResult\x12R\n" +
+	"\rListDenyRules\x12\x1f.grantd.v1.ListDenyRulesRequest\x1a .grantd.v1.ListDenyRulesResponse2\xdc\v\n" +
 	"\fGroupService\x12D\n" +
 	"\vCreateGroup\x12\x1d.grantd.v1.CreateGroupRequest\x1a\x16.grantd.v1.WriteResult\x12D\n" +
 	"\vDeleteGroup\x12\x1d.grantd.v1.DeleteGroupRequest\x1a\x16.grantd.v1.WriteResult\x12E\n" +
@@ -115,70 +119,74 @@ var file_grantd_v1_grantd_proto_goTypes = []any{
 	(*ListSubjectsRequest)(nil),             // 12: grantd.v1.ListSubjectsRequest
 	(*ListResourcesRequest)(nil),            // 13: grantd.v1.ListResourcesRequest
 	(*ListActionsRequest)(nil),              // 14: grantd.v1.ListActionsRequest
-	(*CreateGroupRequest)(nil),              // 15: grantd.v1.CreateGroupRequest
-	(*DeleteGroupRequest)(nil),              // 16: grantd.v1.DeleteGroupRequest
-	(*GroupAdminRequest)(nil),               // 17: grantd.v1.GroupAdminRequest
-	(*AddMemberRequest)(nil),                // 18: grantd.v1.AddMemberRequest
-	(*RemoveMemberRequest)(nil),             // 19: grantd.v1.RemoveMemberRequest
-	(*ListGroupsRequest)(nil),               // 20: grantd.v1.ListGroupsRequest
-	(*ListMembershipsRequest)(nil),          // 21: grantd.v1.ListMembershipsRequest
-	(*ActionSetRequest)(nil),                // 22: grantd.v1.ActionSetRequest
-	(*DeleteActionSetRequest)(nil),          // 23: grantd.v1.DeleteActionSetRequest
-	(*MigrateDelegationsRequest)(nil),       // 24: grantd.v1.MigrateDelegationsRequest
-	(*ListActionSetsRequest)(nil),           // 25: grantd.v1.ListActionSetsRequest
-	(*PutDirectoryEntryRequest)(nil),        // 26: grantd.v1.PutDirectoryEntryRequest
-	(*DeleteDirectoryEntryRequest)(nil),     // 27: grantd.v1.DeleteDirectoryEntryRequest
-	(*DeprovisionRequest)(nil),              // 28: grantd.v1.DeprovisionRequest
-	(*DirectoryMemberRequest)(nil),          // 29: grantd.v1.DirectoryMemberRequest
-	(*ListDirectoryEntriesRequest)(nil),     // 30: grantd.v1.ListDirectoryEntriesRequest
-	(*RoleRequest)(nil),                     // 31: grantd.v1.RoleRequest
-	(*ListRolesRequest)(nil),                // 32: grantd.v1.ListRolesRequest
-	(*SetQuotaRequest)(nil),                 // 33: grantd.v1.SetQuotaRequest
-	(*ListQuotasRequest)(nil),               // 34: grantd.v1.ListQuotasRequest
-	(*RevokeCertificateRequest)(nil),        // 35: grantd.v1.RevokeCertificateRequest
-	(*RevokeTokenRequest)(nil),              // 36: grantd.v1.RevokeTokenRequest
-	(*ListRevokedCertificatesRequest)(nil),  // 37: grantd.v1.ListRevokedCertificatesRequest
-	(*RetireAuthorityRequest)(nil),          // 38: grantd.v1.RetireAuthorityRequest
-	(*RecordAuthorityScopesRequest)(nil),    // 39: grantd.v1.RecordAuthorityScopesRequest
-	(*SuspensionRequest)(nil),               // 40: grantd.v1.SuspensionRequest
-	(*ListSuspendedSubjectsRequest)(nil),    // 41: grantd.v1.ListSuspendedSubjectsRequest
-	(*LinkSubjectRequest)(nil),              // 42: grantd.v1.LinkSubjectRequest
-	(*UnlinkSubjectRequest)(nil),            // 43: grantd.v1.UnlinkSubjectRequest
-	(*ConfirmPersonRequest)(nil),            // 44: grantd.v1.ConfirmPersonRequest
-	(*ListPeopleRequest)(nil),               // 45: grantd.v1.ListPeopleRequest
-	(*GetStatusRequest)(nil),                // 46: grantd.v1.GetStatusRequest
-	(*PutNodeRequest)(nil),                  // 47: grantd.v1.PutNodeRequest
-	(*RemoveNodeRequest)(nil),               // 48: grantd.v1.RemoveNodeRequest
-	(*ReportNodeKeysRequest)(nil),           // 49: grantd.v1.ReportNodeKeysRequest
-	(*AcceptDataLossRequest)(nil),           // 50: grantd.v1.AcceptDataLossRequest
-	(*ConfirmDisksRequest)(nil),             // 51: grantd.v1.ConfirmDisksRequest
-	(*StageNodeRequest)(nil),                // 52: grantd.v1.StageNodeRequest
-	(*AcceptGrantsRequest)(nil),             // 53: grantd.v1.AcceptGrantsRequest
-	(*AcceptTimeRequest)(nil),               // 54: grantd.v1.AcceptTimeRequest
-	(*WriteResult)(nil),                     // 55: grantd.v1.WriteResult
-	(*BatchWriteResponse)(nil),              // 56: grantd.v1.BatchWriteResponse
-	(*CheckResponse)(nil),                   // 57: grantd.v1.CheckResponse
-	(*BatchCheckResponse)(nil),              // 58: grantd.v1.BatchCheckResponse
-	(*CheckStreamResponse)(nil),             // 59: grantd.v1.CheckStreamResponse
-	(*ExplainResponse)(nil),                 // 60: grantd.v1.ExplainResponse
-	(*GetGrantResponse)(nil),                // 61: grantd.v1.GetGrantResponse
-	(*ListGrantsResponse)(nil),              // 62: grantd.v1.ListGrantsResponse
-	(*ListSubjectsResponse)(nil),            // 63: grantd.v1.ListSubjectsResponse
-	(*ListResourcesResponse)(nil),           // 64: grantd.v1.ListResourcesResponse
-	(*ListActionsResponse)(nil),             // 65: grantd.v1.ListActionsResponse
-	(*ListGroupsResponse)(nil),              // 66: grantd.v1.ListGroupsResponse
-	(*ListMembershipsResponse)(nil),         // 67: grantd.v1.ListMembershipsResponse
-	(*ListActionSetsResponse)(nil),          // 68: grantd.v1.ListActionSetsResponse
-	(*ListDirectoryEntriesResponse)(nil),    // 69: grantd.v1.ListDirectoryEntriesResponse
-	(*ListRolesResponse)(nil),               // 70: grantd.v1.ListRolesResponse
-	(*ListQuotasResponse)(nil),              // 71: grantd.v1.ListQuotasResponse
-	(*ListRevokedCertificatesResponse)(nil), // 72: grantd.v1.ListRevokedCertificatesResponse
-	(*ListSuspendedSubjectsResponse)(nil),   // 73: grantd.v1.ListSuspendedSubjectsResponse
-	(*ListPeopleResponse)(nil),              // 74: grantd.v1.ListPeopleResponse
-	(*GetStatusResponse)(nil),               // 75: grantd.v1.GetStatusResponse
-	(*AcceptDataLossResponse)(nil),          // 76: grantd.v1.AcceptDataLossResponse
-	(*ConfirmDisksResponse)(nil),            // 77: grantd.v1.ConfirmDisksResponse
-	(*StageNodeResponse)(nil),               // 78: grantd.v1.StageNodeResponse
+	(*PutDenyRuleRequest)(nil),              // 15: grantd.v1.PutDenyRuleRequest
+	(*DeleteDenyRuleRequest)(nil),           // 16: grantd.v1.DeleteDenyRuleRequest
+	(*ListDenyRulesRequest)(nil),            // 17: grantd.v1.ListDenyRulesRequest
+	(*CreateGroupRequest)(nil),              // 18: grantd.v1.CreateGroupRequest
+	(*DeleteGroupRequest)(nil),              // 19: grantd.v1.DeleteGroupRequest
+	(*GroupAdminRequest)(nil),               // 20: grantd.v1.GroupAdminRequest
+	(*AddMemberRequest)(nil),                // 21: grantd.v1.AddMemberRequest
+	(*RemoveMemberRequest)(nil),             // 22: grantd.v1.RemoveMemberRequest
+	(*ListGroupsRequest)(nil),               // 23: grantd.v1.ListGroupsRequest
+	(*ListMembershipsRequest)(nil),          // 24: grantd.v1.ListMembershipsRequest
+	(*ActionSetRequest)(nil),                // 25: grantd.v1.ActionSetRequest
+	(*DeleteActionSetRequest)(nil),          // 26: grantd.v1.DeleteActionSetRequest
+	(*MigrateDelegationsRequest)(nil),       // 27: grantd.v1.MigrateDelegationsRequest
+	(*ListActionSetsRequest)(nil),           // 28: grantd.v1.ListActionSetsRequest
+	(*PutDirectoryEntryRequest)(nil),        // 29: grantd.v1.PutDirectoryEntryRequest
+	(*DeleteDirectoryEntryRequest)(nil),     // 30: grantd.v1.DeleteDirectoryEntryRequest
+	(*DeprovisionRequest)(nil),              // 31: grantd.v1.DeprovisionRequest
+	(*DirectoryMemberRequest)(nil),          // 32: grantd.v1.DirectoryMemberRequest
+	(*ListDirectoryEntriesRequest)(nil),     // 33: grantd.v1.ListDirectoryEntriesRequest
+	(*RoleRequest)(nil),                     // 34: grantd.v1.RoleRequest
+	(*ListRolesRequest)(nil),                // 35: grantd.v1.ListRolesRequest
+	(*SetQuotaRequest)(nil),                 // 36: grantd.v1.SetQuotaRequest
+	(*ListQuotasRequest)(nil),               // 37: grantd.v1.ListQuotasRequest
+	(*RevokeCertificateRequest)(nil),        // 38: grantd.v1.RevokeCertificateRequest
+	(*RevokeTokenRequest)(nil),              // 39: grantd.v1.RevokeTokenRequest
+	(*ListRevokedCertificatesRequest)(nil),  // 40: grantd.v1.ListRevokedCertificatesRequest
+	(*RetireAuthorityRequest)(nil),          // 41: grantd.v1.RetireAuthorityRequest
+	(*RecordAuthorityScopesRequest)(nil),    // 42: grantd.v1.RecordAuthorityScopesRequest
+	(*SuspensionRequest)(nil),               // 43: grantd.v1.SuspensionRequest
+	(*ListSuspendedSubjectsRequest)(nil),    // 44: grantd.v1.ListSuspendedSubjectsRequest
+	(*LinkSubjectRequest)(nil),              // 45: grantd.v1.LinkSubjectRequest
+	(*UnlinkSubjectRequest)(nil),            // 46: grantd.v1.UnlinkSubjectRequest
+	(*ConfirmPersonRequest)(nil),            // 47: grantd.v1.ConfirmPersonRequest
+	(*ListPeopleRequest)(nil),               // 48: grantd.v1.ListPeopleRequest
+	(*GetStatusRequest)(nil),                // 49: grantd.v1.GetStatusRequest
+	(*PutNodeRequest)(nil),                  // 50: grantd.v1.PutNodeRequest
+	(*RemoveNodeRequest)(nil),               // 51: grantd.v1.RemoveNodeRequest
+	(*ReportNodeKeysRequest)(nil),           // 52: grantd.v1.ReportNodeKeysRequest
+	(*AcceptDataLossRequest)(nil),           // 53: grantd.v1.AcceptDataLossRequest
+	(*ConfirmDisksRequest)(nil),             // 54: grantd.v1.ConfirmDisksRequest
+	(*StageNodeRequest)(nil),                // 55: grantd.v1.StageNodeRequest
+	(*AcceptGrantsRequest)(nil),             // 56: grantd.v1.AcceptGrantsRequest
+	(*AcceptTimeRequest)(nil),               // 57: grantd.v1.AcceptTimeRequest
+	(*WriteResult)(nil),                     // 58: grantd.v1.WriteResult
+	(*BatchWriteResponse)(nil),              // 59: grantd.v1.BatchWriteResponse
+	(*CheckResponse)(nil),                   // 60: grantd.v1.CheckResponse
+	(*BatchCheckResponse)(nil),              // 61: grantd.v1.BatchCheckResponse
+	(*CheckStreamResponse)(nil),             // 62: grantd.v1.CheckStreamResponse
+	(*ExplainResponse)(nil),                 // 63: grantd.v1.ExplainResponse
+	(*GetGrantResponse)(nil),                // 64: grantd.v1.GetGrantResponse
+	(*ListGrantsResponse)(nil),              // 65: grantd.v1.ListGrantsResponse
+	(*ListSubjectsResponse)(nil),            // 66: grantd.v1.ListSubjectsResponse
+	(*ListResourcesResponse)(nil),           // 67: grantd.v1.ListResourcesResponse
+	(*ListActionsResponse)(nil),             // 68: grantd.v1.ListActionsResponse
+	(*ListDenyRulesResponse)(nil),           // 69: grantd.v1.ListDenyRulesResponse
+	(*ListGroupsResponse)(nil),              // 70: grantd.v1.ListGroupsResponse
+	(*ListMembershipsResponse)(nil),         // 71: grantd.v1.ListMembershipsResponse
+	(*ListActionSetsResponse)(nil),          // 72: grantd.v1.ListActionSetsResponse
+	(*ListDirectoryEntriesResponse)(nil),    // 73: grantd.v1.ListDirectoryEntriesResponse
+	(*ListRolesResponse)(nil),               // 74: grantd.v1.ListRolesResponse
+	(*ListQuotasResponse)(nil),              // 75: grantd.v1.ListQuotasResponse
+	(*ListRevokedCertificatesResponse)(nil), // 76: grantd.v1.ListRevokedCertificatesResponse
+	(*ListSuspendedSubjectsResponse)(nil),   // 77: grantd.v1.ListSuspendedSubjectsResponse
+	(*ListPeopleResponse)(nil),              // 78: grantd.v1.ListPeopleResponse
+	(*GetStatusResponse)(nil),               // 79: grantd.v1.GetStatusResponse
+	(*AcceptDataLossResponse)(nil),          // 80: grantd.v1.AcceptDataLossResponse
+	(*ConfirmDisksResponse)(nil),            // 81: grantd.v1.ConfirmDisksResponse
+	(*StageNodeResponse)(nil),               // 82: grantd.v1.StageNodeResponse
 }
 var file_grantd_v1_grantd_proto_depIdxs = []int32{
 	0,  // 0: grantd.v1.PermissionService.Grant:input_type -> grantd.v1.GrantRequest
@@ -197,114 +205,120 @@ var file_grantd_v1_grantd_proto_depIdxs = []int32{
 	12, // 13: grantd.v1.PermissionService.ListSubjects:input_type -> grantd.v1.ListSubjectsRequest
 	13, // 14: grantd.v1.PermissionService.ListResources:input_type -> grantd.v1.ListResourcesRequest
 	14, // 15: grantd.v1.PermissionService.ListActions:input_type -> grantd.v1.ListActionsRequest
-	15, // 16: grantd.v1.GroupService.CreateGroup:input_type -> grantd.v1.CreateGroupRequest
-	16, // 17: grantd.v1.GroupService.DeleteGroup:input_type -> grantd.v1.DeleteGroupRequest
-	17, // 18: grantd.v1.GroupService.AddGroupAdmin:input_type -> grantd.v1.GroupAdminRequest
-	17, // 19: grantd.v1.GroupService.RemoveGroupAdmin:input_type -> grantd.v1.GroupAdminRequest
-	18, // 20: grantd.v1.GroupService.AddMember:input_type -> grantd.v1.AddMemberRequest
-	19, // 21: grantd.v1.GroupService.RemoveMember:input_type -> grantd.v1.RemoveMemberRequest
-	20, // 22: grantd.v1.GroupService.ListGroups:input_type -> grantd.v1.ListGroupsRequest
-	21, // 23: grantd.v1.GroupService.ListMemberships:input_type -> grantd.v1.ListMembershipsRequest
-	22, // 24: grantd.v1.GroupService.PutActionSet:input_type -> grantd.v1.ActionSetRequest
-	22, // 25: grantd.v1.GroupService.RemoveActions:input_type -> grantd.v1.ActionSetRequest
-	23, // 26: grantd.v1.GroupService.DeleteActionSet:input_type -> grantd.v1.DeleteActionSetRequest
-	24, // 27: grantd.v1.GroupService.MigrateDelegations:input_type -> grantd.v1.MigrateDelegationsRequest
-	25, // 28: grantd.v1.GroupService.ListActionSets:input_type -> grantd.v1.ListActionSetsRequest
-	26, // 29: grantd.v1.GroupService.PutDirectoryEntry:input_type -> grantd.v1.PutDirectoryEntryRequest
-	27, // 30: grantd.v1.GroupService.DeleteDirectoryEntry:input_type -> grantd.v1.DeleteDirectoryEntryRequest
-	28, // 31: grantd.v1.GroupService.Deprovision:input_type -> grantd.v1.DeprovisionRequest
-	29, // 32: grantd.v1.GroupService.AddDirectoryMember:input_type -> grantd.v1.DirectoryMemberRequest
-	29, // 33: grantd.v1.GroupService.RemoveDirectoryMember:input_type -> grantd.v1.DirectoryMemberRequest
-	30, // 34: grantd.v1.GroupService.ListDirectoryEntries:input_type -> grantd.v1.ListDirectoryEntriesRequest
-	31, // 35: grantd.v1.AdminService.AddRole:input_type -> grantd.v1.RoleRequest
-	31, // 36: grantd.v1.AdminService.RemoveRole:input_type -> grantd.v1.RoleRequest
-	32, // 37: grantd.v1.AdminService.ListRoles:input_type -> grantd.v1.ListRolesRequest
-	33, // 38: grantd.v1.AdminService.SetQuota:input_type -> grantd.v1.SetQuotaRequest
-	34, // 39: grantd.v1.AdminService.ListQuotas:input_type -> grantd.v1.ListQuotasRequest
-	35, // 40: grantd.v1.AdminService.RevokeCertificate:input_type -> grantd.v1.RevokeCertificateRequest
-	36, // 41: grantd.v1.AdminService.RevokeToken:input_type -> grantd.v1.RevokeTokenRequest
-	37, // 42: grantd.v1.AdminService.ListRevokedCertificates:input_type -> grantd.v1.ListRevokedCertificatesRequest
-	38, // 43: grantd.v1.AdminService.RetireAuthority:input_type -> grantd.v1.RetireAuthorityRequest
-	39, // 44: grantd.v1.AdminService.RecordAuthorityScopes:input_type -> grantd.v1.RecordAuthorityScopesRequest
-	40, // 45: grantd.v1.AdminService.SuspendSubject:input_type -> grantd.v1.SuspensionRequest
-	40, // 46: grantd.v1.AdminService.ReinstateSubject:input_type -> grantd.v1.SuspensionRequest
-	41, // 47: grantd.v1.AdminService.ListSuspendedSubjects:input_type -> grantd.v1.ListSuspendedSubjectsRequest
-	42, // 48: grantd.v1.AdminService.LinkSubject:input_type -> grantd.v1.LinkSubjectRequest
-	43, // 49: grantd.v1.AdminService.UnlinkSubject:input_type -> grantd.v1.UnlinkSubjectRequest
-	44, // 50: grantd.v1.AdminService.ConfirmPerson:input_type -> grantd.v1.ConfirmPersonRequest
-	45, // 51: grantd.v1.AdminService.ListPeople:input_type -> grantd.v1.ListPeopleRequest
-	46, // 52: grantd.v1.AdminService.GetStatus:input_type -> grantd.v1.GetStatusRequest
-	47, // 53: grantd.v1.AdminService.PutNode:input_type -> grantd.v1.PutNodeRequest
-	48, // 54: grantd.v1.AdminService.RemoveNode:input_type -> grantd.v1.RemoveNodeRequest
-	49, // 55: grantd.v1.AdminService.ReportNodeKeys:input_type -> grantd.v1.ReportNodeKeysRequest
-	50, // 56: grantd.v1.AdminService.AcceptDataLoss:input_type -> grantd.v1.AcceptDataLossRequest
-	51, // 57: grantd.v1.AdminService.ConfirmDisks:input_type -> grantd.v1.ConfirmDisksRequest
-	52, // 58: grantd.v1.AdminService.StageNode:input_type -> grantd.v1.StageNodeRequest
-	53, // 59: grantd.v1.AdminService.AcceptGrants:input_type -> grantd.v1.AcceptGrantsRequest
-	54, // 60: grantd.v1.AdminService.AcceptTime:input_type -> grantd.v1.AcceptTimeRequest
-	55, // 61: grantd.v1.PermissionService.Grant:output_type -> grantd.v1.WriteResult
-	55, // 62: grantd.v1.PermissionService.Delegate:output_type -> grantd.v1.WriteResult
-	55, // 63: grantd.v1.PermissionService.Renew:output_type -> grantd.v1.WriteResult
-	55, // 64: grantd.v1.PermissionService.Revoke:output_type -> grantd.v1.WriteResult
-	55, // 65: grantd.v1.PermissionService.RevokeSubject:output_type -> grantd.v1.WriteResult
-	55, // 66: grantd.v1.PermissionService.RecordImport:output_type -> grantd.v1.WriteResult
-	56, // 67: grantd.v1.PermissionService.BatchWrite:output_type -> grantd.v1.BatchWriteResponse
-	57, // 68: grantd.v1.PermissionService.Check:output_type -> grantd.v1.CheckResponse
-	58, // 69: grantd.v1.PermissionService.BatchCheck:output_type -> grantd.v1.BatchCheckResponse
-	59, // 70: grantd.v1.PermissionService.CheckStream:output_type -> grantd.v1.CheckStreamResponse
-	60, // 71: grantd.v1.PermissionService.Explain:output_type -> grantd.v1.ExplainResponse
-	61, // 72: grantd.v1.PermissionService.GetGrant:output_type -> grantd.v1.GetGrantResponse
-	62, // 73: grantd.v1.PermissionService.ListGrants:output_type -> grantd.v1.ListGrantsResponse
-	63, // 74: grantd.v1.PermissionService.ListSubjects:output_type -> grantd.v1.ListSubjectsResponse
-	64, // 75: grantd.v1.PermissionService.ListResources:output_type -> grantd.v1.ListResourcesResponse
-	65, // 76: grantd.v1.PermissionService.ListActions:output_type -> grantd.v1.ListActionsResponse
-	55, // 77: grantd.v1.GroupService.CreateGroup:output_type -> grantd.v1.WriteResult
-	55, // 78: grantd.v1.GroupService.DeleteGroup:output_type -> grantd.v1.WriteResult
-	55, // 79: grantd.v1.GroupService.AddGroupAdmin:output_type -> grantd.v1.WriteResult
-	55, // 80: grantd.v1.GroupService.RemoveGroupAdmin:output_type -> grantd.v1.WriteResult
-	55, // 81: grantd.v1.GroupService.AddMember:output_type -> grantd.v1.WriteResult
-	55, // 82: grantd.v1.GroupService.RemoveMember:output_type -> grantd.v1.WriteResult
-	66, // 83: grantd.v1.GroupService.ListGroups:output_type -> grantd.v1.ListGroupsResponse
-	67, // 84: grantd.v1.GroupService.ListMemberships:output_type -> grantd.v1.ListMembershipsResponse
-	55, // 85: grantd.v1.GroupService.PutActionSet:output_type -> grantd.v1.WriteResult
-	55, // 86: grantd.v1.GroupService.RemoveActions:output_type -> grantd.v1.WriteResult
-	55, // 87: grantd.v1.GroupService.DeleteActionSet:output_type -> grantd.v1.WriteResult
-	55, // 88: grantd.v1.GroupService.MigrateDelegations:output_type -> grantd.v1.WriteResult
-	68, // 89: grantd.v1.GroupService.ListActionSets:output_type -> grantd.v1.ListActionSetsResponse
-	55, // 90: grantd.v1.GroupService.PutDirectoryEntry:output_type -> grantd.v1.WriteResult
-	55, // 91: grantd.v1.GroupService.DeleteDirectoryEntry:output_type -> grantd.v1.WriteResult
-	55, // 92: grantd.v1.GroupService.Deprovision:output_type -> grantd.v1.WriteResult
-	55, // 93: grantd.v1.GroupService.AddDirectoryMember:output_type -> grantd.v1.WriteResult
-	55, // 94: grantd.v1.GroupService.RemoveDirectoryMember:output_type -> grantd.v1.WriteResult
-	69, // 95: grantd.v1.GroupService.ListDirectoryEntries:output_type -> grantd.v1.ListDirectoryEntriesResponse
-	55, // 96: grantd.v1.AdminService.AddRole:output_type -> grantd.v1.WriteResult
-	55, // 97: grantd.v1.AdminService.RemoveRole:output_type -> grantd.v1.WriteResult
-	70, // 98: grantd.v1.AdminService.ListRoles:output_type -> grantd.v1.ListRolesResponse
-	55, // 99: grantd.v1.AdminService.SetQuota:output_type -> grantd.v1.WriteResult
-	71, // 100: grantd.v1.AdminService.ListQuotas:output_type -> grantd.v1.ListQuotasResponse
-	55, // 101: grantd.v1.AdminService.RevokeCertificate:output_type -> grantd.v1.WriteResult
-	55, // 102: grantd.v1.AdminService.RevokeToken:output_type -> grantd.v1.WriteResult
-	72, // 103: grantd.v1.AdminService.ListRevokedCertificates:output_type -> grantd.v1.ListRevokedCertificatesResponse
-	55, // 104: grantd.v1.AdminService.RetireAuthority:output_type -> grantd.v1.WriteResult
-	55, // 105: grantd.v1.AdminService.RecordAuthorityScopes:output_type -> grantd.v1.WriteResult
-	55, // 106: grantd.v1.AdminService.SuspendSubject:output_type -> grantd.v1.WriteResult
-	55, // 107: grantd.v1.AdminService.ReinstateSubject:output_type -> grantd.v1.WriteResult
-	73, // 108: grantd.v1.AdminService.ListSuspendedSubjects:output_type -> grantd.v1.ListSuspendedSubjectsResponse
-	55, // 109: grantd.v1.AdminService.LinkSubject:output_type -> grantd.v1.WriteResult
-	55, // 110: grantd.v1.AdminService.UnlinkSubject:output_type -> grantd.v1.WriteResult
-	55, // 111: grantd.v1.AdminService.ConfirmPerson:output_type -> grantd.v1.WriteResult
-	74, // 112: grantd.v1.AdminService.ListPeople:output_type -> grantd.v1.ListPeopleResponse
-	75, // 113: grantd.v1.AdminService.GetStatus:output_type -> grantd.v1.GetStatusResponse
-	55, // 114: grantd.v1.AdminService.PutNode:output_type -> grantd.v1.WriteResult
-	55, // 115: grantd.v1.AdminService.RemoveNode:output_type -> grantd.v1.WriteResult
-	55, // 116: grantd.v1.AdminService.ReportNodeKeys:output_type -> grantd.v1.WriteResult
-	76, // 117: grantd.v1.AdminService.AcceptDataLoss:output_type -> grantd.v1.AcceptDataLossResponse
-	77, // 118: grantd.v1.AdminService.ConfirmDisks:output_type -> grantd.v1.ConfirmDisksResponse
-	78, // 119: grantd.v1.AdminService.StageNode:output_type -> grantd.v1.StageNodeResponse
-	55, // 120: grantd.v1.AdminService.AcceptGrants:output_type -> grantd.v1.WriteResult
-	55, // 121: grantd.v1.AdminService.AcceptTime:output_type -> grantd.v1.WriteResult
-	61, // [61:122] is the sub-list for method output_type
-	0,  // [0:61] is the sub-list for method input_type
+	15, // 16: grantd.v1.PolicyService.PutDenyRule:input_type -> grantd.v1.PutDenyRuleRequest
+	16, // 17: grantd.v1.PolicyService.DeleteDenyRule:input_type -> grantd.v1.DeleteDenyRuleRequest
+	17, // 18: grantd.v1.PolicyService.ListDenyRules:input_type -> grantd.v1.ListDenyRulesRequest
+	18, // 19: grantd.v1.GroupService.CreateGroup:input_type -> grantd.v1.CreateGroupRequest
+	19, // 20: grantd.v1.GroupService.DeleteGroup:input_type -> grantd.v1.DeleteGroupRequest
+	20, // 21: grantd.v1.GroupService.AddGroupAdmin:input_type -> grantd.v1.GroupAdminRequest
+	20, // 22: grantd.v1.GroupService.RemoveGroupAdmin:input_type -> grantd.v1.GroupAdminRequest
+	21, // 23: grantd.v1.GroupService.AddMember:input_type -> grantd.v1.AddMemberRequest
+	22, // 24: grantd.v1.GroupService.RemoveMember:input_type -> grantd.v1.RemoveMemberRequest
+	23, // 25: grantd.v1.GroupService.ListGroups:input_type -> grantd.v1.ListGroupsRequest
+	24, // 26: grantd.v1.GroupService.ListMemberships:input_type -> grantd.v1.ListMembershipsRequest
+	25, // 27: grantd.v1.GroupService.PutActionSet:input_type -> grantd.v1.ActionSetRequest
+	25, // 28: grantd.v1.GroupService.RemoveActions:input_type -> grantd.v1.ActionSetRequest
+	26, // 29: grantd.v1.GroupService.DeleteActionSet:input_type -> grantd.v1.DeleteActionSetRequest
+	27, // 30: grantd.v1.GroupService.MigrateDelegations:input_type -> grantd.v1.MigrateDelegationsRequest
+	28, // 31: grantd.v1.GroupService.ListActionSets:input_type -> grantd.v1.ListActionSetsRequest
+	29, // 32: grantd.v1.GroupService.PutDirectoryEntry:input_type -> grantd.v1.PutDirectoryEntryRequest
+	30, // 33: grantd.v1.GroupService.DeleteDirectoryEntry:input_type -> grantd.v1.DeleteDirectoryEntryRequest
+	31, // 34: grantd.v1.GroupService.Deprovision:input_type -> grantd.v1.DeprovisionRequest
+	32, // 35: grantd.v1.GroupService.AddDirectoryMember:input_type -> grantd.v1.DirectoryMemberRequest
+	32, // 36: grantd.v1.GroupService.RemoveDirectoryMember:input_type -> grantd.v1.DirectoryMemberRequest
+	33, // 37: grantd.v1.GroupService.ListDirectoryEntries:input_type -> grantd.v1.ListDirectoryEntriesRequest
+	34, // 38: grantd.v1.AdminService.AddRole:input_type -> grantd.v1.RoleRequest
+	34, // 39: grantd.v1.AdminService.RemoveRole:input_type -> grantd.v1.RoleRequest
+	35, // 40: grantd.v1.AdminService.ListRoles:input_type -> grantd.v1.ListRolesRequest
+	36, // 41: grantd.v1.AdminService.SetQuota:input_type -> grantd.v1.SetQuotaRequest
+	37, // 42: grantd.v1.AdminService.ListQuotas:input_type -> grantd.v1.ListQuotasRequest
+	38, // 43: grantd.v1.AdminService.RevokeCertificate:input_type -> grantd.v1.RevokeCertificateRequest
+	39, // 44: grantd.v1.AdminService.RevokeToken:input_type -> grantd.v1.RevokeTokenRequest
+	40, // 45: grantd.v1.AdminService.ListRevokedCertificates:input_type -> grantd.v1.ListRevokedCertificatesRequest
+	41, // 46: grantd.v1.AdminService.RetireAuthority:input_type -> grantd.v1.RetireAuthorityRequest
+	42, // 47: grantd.v1.AdminService.RecordAuthorityScopes:input_type -> grantd.v1.RecordAuthorityScopesRequest
+	43, // 48: grantd.v1.AdminService.SuspendSubject:input_type -> grantd.v1.SuspensionRequest
+	43, // 49: grantd.v1.AdminService.ReinstateSubject:input_type -> grantd.v1.SuspensionRequest
+	44, // 50: grantd.v1.AdminService.ListSuspendedSubjects:input_type -> grantd.v1.ListSuspendedSubjectsRequest
+	45, // 51: grantd.v1.AdminService.LinkSubject:input_type -> grantd.v1.LinkSubjectRequest
+	46, // 52: grantd.v1.AdminService.UnlinkSubject:input_type -> grantd.v1.UnlinkSubjectRequest
+	47, // 53: grantd.v1.AdminService.ConfirmPerson:input_type -> grantd.v1.ConfirmPersonRequest
+	48, // 54: grantd.v1.AdminService.ListPeople:input_type -> grantd.v1.ListPeopleRequest
+	49, // 55: grantd.v1.AdminService.GetStatus:input_type -> grantd.v1.GetStatusRequest
+	50, // 56: grantd.v1.AdminService.PutNode:input_type -> grantd.v1.PutNodeRequest
+	51, // 57: grantd.v1.AdminService.RemoveNode:input_type -> grantd.v1.RemoveNodeRequest
+	52, // 58: grantd.v1.AdminService.ReportNodeKeys:input_type -> grantd.v1.ReportNodeKeysRequest
+	53, // 59: grantd.v1.AdminService.AcceptDataLoss:input_type -> grantd.v1.AcceptDataLossRequest
+	54, // 60: grantd.v1.AdminService.ConfirmDisks:input_type -> grantd.v1.ConfirmDisksRequest
+	55, // 61: grantd.v1.AdminService.StageNode:input_type -> grantd.v1.StageNodeRequest
+	56, // 62: grantd.v1.AdminService.AcceptGrants:input_type -> grantd.v1.AcceptGrantsRequest
+	57, // 63: grantd.v1.AdminService.AcceptTime:input_type -> grantd.v1.AcceptTimeRequest
+	58, // 64: grantd.v1.PermissionService.Grant:output_type -> grantd.v1.WriteResult
+	58, // 65: grantd.v1.PermissionService.Delegate:output_type -> grantd.v1.WriteResult
+	58, // 66: grantd.v1.PermissionService.Renew:output_type -> grantd.v1.WriteResult
+	58, // 67: grantd.v1.PermissionService.Revoke:output_type -> grantd.v1.WriteResult
+	58, // 68: grantd.v1.PermissionService.RevokeSubject:output_type -> grantd.v1.WriteResult
+	58, // 69: grantd.v1.PermissionService.RecordImport:output_type -> grantd.v1.WriteResult
+	59, // 70: grantd.v1.PermissionService.BatchWrite:output_type -> grantd.v1.BatchWriteResponse
+	60, // 71: grantd.v1.PermissionService.Check:output_type -> grantd.v1.CheckResponse
+	61, // 72: grantd.v1.PermissionService.BatchCheck:output_type -> grantd.v1.BatchCheckResponse
+	62, // 73: grantd.v1.PermissionService.CheckStream:output_type -> grantd.v1.CheckStreamResponse
+	63, // 74: grantd.v1.PermissionService.Explain:output_type -> grantd.v1.ExplainResponse
+	64, // 75: grantd.v1.PermissionService.GetGrant:output_type -> grantd.v1.GetGrantResponse
+	65, // 76: grantd.v1.PermissionService.ListGrants:output_type -> grantd.v1.ListGrantsResponse
+	66, // 77: grantd.v1.PermissionService.ListSubjects:output_type -> grantd.v1.ListSubjectsResponse
+	67, // 78: grantd.v1.PermissionService.ListResources:output_type -> grantd.v1.ListResourcesResponse
+	68, // 79: grantd.v1.PermissionService.ListActions:output_type -> grantd.v1.ListActionsResponse
+	58, // 80: grantd.v1.PolicyService.PutDenyRule:output_type -> grantd.v1.WriteResult
+	58, // 81: grantd.v1.PolicyService.DeleteDenyRule:output_type -> grantd.v1.WriteResult
+	69, // 82: grantd.v1.PolicyService.ListDenyRules:output_type -> grantd.v1.ListDenyRulesResponse
+	58, // 83: grantd.v1.GroupService.CreateGroup:output_type -> grantd.v1.WriteResult
+	58, // 84: grantd.v1.GroupService.DeleteGroup:output_type -> grantd.v1.WriteResult
+	58, // 85: grantd.v1.GroupService.AddGroupAdmin:output_type -> grantd.v1.WriteResult
+	58, // 86: grantd.v1.GroupService.RemoveGroupAdmin:output_type -> grantd.v1.WriteResult
+	58, // 87: grantd.v1.GroupService.AddMember:output_type -> grantd.v1.WriteResult
+	58, // 88: grantd.v1.GroupService.RemoveMember:output_type -> grantd.v1.WriteResult
+	70, // 89: grantd.v1.GroupService.ListGroups:output_type -> grantd.v1.ListGroupsResponse
+	71, // 90: grantd.v1.GroupService.ListMemberships:output_type -> grantd.v1.ListMembershipsResponse
+	58, // 91: grantd.v1.GroupService.PutActionSet:output_type -> grantd.v1.WriteResult
+	58, // 92: grantd.v1.GroupService.RemoveActions:output_type -> grantd.v1.WriteResult
+	58, // 93: grantd.v1.GroupService.DeleteActionSet:output_type -> grantd.v1.WriteResult
+	58, // 94: grantd.v1.GroupService.MigrateDelegations:output_type -> grantd.v1.WriteResult
+	72, // 95: grantd.v1.GroupService.ListActionSets:output_type -> grantd.v1.ListActionSetsResponse
+	58, // 96: grantd.v1.GroupService.PutDirectoryEntry:output_type -> grantd.v1.WriteResult
+	58, // 97: grantd.v1.GroupService.DeleteDirectoryEntry:output_type -> grantd.v1.WriteResult
+	58, // 98: grantd.v1.GroupService.Deprovision:output_type -> grantd.v1.WriteResult
+	58, // 99: grantd.v1.GroupService.AddDirectoryMember:output_type -> grantd.v1.WriteResult
+	58, // 100: grantd.v1.GroupService.RemoveDirectoryMember:output_type -> grantd.v1.WriteResult
+	73, // 101: grantd.v1.GroupService.ListDirectoryEntries:output_type -> grantd.v1.ListDirectoryEntriesResponse
+	58, // 102: grantd.v1.AdminService.AddRole:output_type -> grantd.v1.WriteResult
+	58, // 103: grantd.v1.AdminService.RemoveRole:output_type -> grantd.v1.WriteResult
+	74, // 104: grantd.v1.AdminService.ListRoles:output_type -> grantd.v1.ListRolesResponse
+	58, // 105: grantd.v1.AdminService.SetQuota:output_type -> grantd.v1.WriteResult
+	75, // 106: grantd.v1.AdminService.ListQuotas:output_type -> grantd.v1.ListQuotasResponse
+	58, // 107: grantd.v1.AdminService.RevokeCertificate:output_type -> grantd.v1.WriteResult
+	58, // 108: grantd.v1.AdminService.RevokeToken:output_type -> grantd.v1.WriteResult
+	76, // 109: grantd.v1.AdminService.ListRevokedCertificates:output_type -> grantd.v1.ListRevokedCertificatesResponse
+	58, // 110: grantd.v1.AdminService.RetireAuthority:output_type -> grantd.v1.WriteResult
+	58, // 111: grantd.v1.AdminService.RecordAuthorityScopes:output_type -> grantd.v1.WriteResult
+	58, // 112: grantd.v1.AdminService.SuspendSubject:output_type -> grantd.v1.WriteResult
+	58, // 113: grantd.v1.AdminService.ReinstateSubject:output_type -> grantd.v1.WriteResult
+	77, // 114: grantd.v1.AdminService.ListSuspendedSubjects:output_type -> grantd.v1.ListSuspendedSubjectsResponse
+	58, // 115: grantd.v1.AdminService.LinkSubject:output_type -> grantd.v1.WriteResult
+	58, // 116: grantd.v1.AdminService.UnlinkSubject:output_type -> grantd.v1.WriteResult
+	58, // 117: grantd.v1.AdminService.ConfirmPerson:output_type -> grantd.v1.WriteResult
+	78, // 118: grantd.v1.AdminService.ListPeople:output_type -> grantd.v1.ListPeopleResponse
+	79, // 119: grantd.v1.AdminService.GetStatus:output_type -> grantd.v1.GetStatusResponse
+	58, // 120: grantd.v1.AdminService.PutNode:output_type -> grantd.v1.WriteResult
+	58, // 121: grantd.v1.AdminService.RemoveNode:output_type -> grantd.v1.WriteResult
+	58, // 122: grantd.v1.AdminService.ReportNodeKeys:output_type -> grantd.v1.WriteResult
+	80, // 123: grantd.v1.AdminService.AcceptDataLoss:output_type -> grantd.v1.AcceptDataLossResponse
+	81, // 124: grantd.v1.AdminService.ConfirmDisks:output_type -> grantd.v1.ConfirmDisksResponse
+	82, // 125: grantd.v1.AdminService.StageNode:output_type -> grantd.v1.StageNodeResponse
+	58, // 126: grantd.v1.AdminService.AcceptGrants:output_type -> grantd.v1.WriteResult
+	58, // 127: grantd.v1.AdminService.AcceptTime:output_type -> grantd.v1.WriteResult
+	64, // [64:128] is the sub-list for method output_type
+	0,  // [0:64] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name
@@ -321,6 +335,7 @@ func file_grantd_v1_grantd_proto_init() {
 	file_grantd_v1_group_proto_init()
 	file_grantd_v1_lookup_proto_init()
 	file_grantd_v1_person_proto_init()
+	file_grantd_v1_policy_proto_init()
 	file_grantd_v1_query_proto_init()
 	file_grantd_v1_quota_proto_init()
 	file_grantd_v1_write_proto_init()
@@ -332,7 +347,7 @@ func file_grantd_v1_grantd_proto_init() {
 			NumEnums:      0,
 			NumMessages:   0,
 			NumExtensions: 0,
-			NumServices:   3,
+			NumServices:   4,
 		},
 		GoTypes:           file_grantd_v1_grantd_proto_goTypes,
 		DependencyIndexes: file_grantd_v1_grantd_proto_depIdxs,

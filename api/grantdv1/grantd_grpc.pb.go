@@ -726,6 +726,194 @@ var PermissionService_ServiceDesc = grpc.ServiceDesc{
 }
 
 const (
+	PolicyService_PutDenyRule_FullMethodName    = "/grantd.v1.PolicyService/PutDenyRule"
+	PolicyService_DeleteDenyRule_FullMethodName = "/grantd.v1.PolicyService/DeleteDenyRule"
+	PolicyService_ListDenyRules_FullMethodName  = "/grantd.v1.PolicyService/ListDenyRules"
+)
+
+// PolicyServiceClient is the client API for PolicyService service.
+//
+// For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
+//
+// PolicyService manages the rules that restrict grants.
+type PolicyServiceClient interface {
+	// Creates or replaces a deny rule. Once it succeeds, no replica allows what the rule denies. Requires the admin role.
+	PutDenyRule(ctx context.Context, in *PutDenyRuleRequest, opts ...grpc.CallOption) (*WriteResult, error)
+	// Ends a deny rule, so that the grants which it overrode allow again. Requires the admin role.
+	DeleteDenyRule(ctx context.Context, in *DeleteDenyRuleRequest, opts ...grpc.CallOption) (*WriteResult, error)
+	// Returns one page of deny rules. Requires the auditor, checker or issuer role.
+	ListDenyRules(ctx context.Context, in *ListDenyRulesRequest, opts ...grpc.CallOption) (*ListDenyRulesResponse, error)
+}
+
+type policyServiceClient struct {
+	cc grpc.ClientConnInterface
+}
+
+func NewPolicyServiceClient(cc grpc.ClientConnInterface) PolicyServiceClient {
+	return &policyServiceClient{cc}
+}
+
+func (c *policyServiceClient) PutDenyRule(ctx context.Context, in *PutDenyRuleRequest, opts ...grpc.CallOption) (*WriteResult, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(WriteResult)
+	err := c.cc.Invoke(ctx, PolicyService_PutDenyRule_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *policyServiceClient) DeleteDenyRule(ctx context.Context, in *DeleteDenyRuleRequest, opts ...grpc.CallOption) (*WriteResult, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(WriteResult)
+	err := c.cc.Invoke(ctx, PolicyService_DeleteDenyRule_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *policyServiceClient) ListDenyRules(ctx context.Context, in *ListDenyRulesRequest, opts ...grpc.CallOption) (*ListDenyRulesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListDenyRulesResponse)
+	err := c.cc.Invoke(ctx, PolicyService_ListDenyRules_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// PolicyServiceServer is the server API for PolicyService service.
+// All implementations must embed UnimplementedPolicyServiceServer
+// for forward compatibility.
+//
+// PolicyService manages the rules that restrict grants.
+type PolicyServiceServer interface {
+	// Creates or replaces a deny rule. Once it succeeds, no replica allows what the rule denies. Requires the admin role.
+	PutDenyRule(context.Context, *PutDenyRuleRequest) (*WriteResult, error)
+	// Ends a deny rule, so that the grants which it overrode allow again. Requires the admin role.
+	DeleteDenyRule(context.Context, *DeleteDenyRuleRequest) (*WriteResult, error)
+	// Returns one page of deny rules. Requires the auditor, checker or issuer role.
+	ListDenyRules(context.Context, *ListDenyRulesRequest) (*ListDenyRulesResponse, error)
+	mustEmbedUnimplementedPolicyServiceServer()
+}
+
+// UnimplementedPolicyServiceServer must be embedded to have
+// forward compatible implementations.
+//
+// NOTE: this should be embedded by value instead of pointer to avoid a nil
+// pointer dereference when methods are called.
+type UnimplementedPolicyServiceServer struct{}
+
+func (UnimplementedPolicyServiceServer) PutDenyRule(context.Context, *PutDenyRuleRequest) (*WriteResult, error) {
+	return nil, status.Error(codes.Unimplemented, "method PutDenyRule not implemented")
+}
+func (UnimplementedPolicyServiceServer) DeleteDenyRule(context.Context, *DeleteDenyRuleRequest) (*WriteResult, error) {
+	return nil, status.Error(codes.Unimplemented, "method DeleteDenyRule not implemented")
+}
+func (UnimplementedPolicyServiceServer) ListDenyRules(context.Context, *ListDenyRulesRequest) (*ListDenyRulesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListDenyRules not implemented")
+}
+func (UnimplementedPolicyServiceServer) mustEmbedUnimplementedPolicyServiceServer() {}
+func (UnimplementedPolicyServiceServer) testEmbeddedByValue()                       {}
+
+// UnsafePolicyServiceServer may be embedded to opt out of forward compatibility for this service.
+// Use of this interface is not recommended, as added methods to PolicyServiceServer will
+// result in compilation errors.
+type UnsafePolicyServiceServer interface {
+	mustEmbedUnimplementedPolicyServiceServer()
+}
+
+func RegisterPolicyServiceServer(s grpc.ServiceRegistrar, srv PolicyServiceServer) {
+	// If the following call panics, it indicates UnimplementedPolicyServiceServer was
+	// embedded by pointer and is nil.  This will cause panics if an
+	// unimplemented method is ever invoked, so we test this at initialization
+	// time to prevent it from happening at runtime later due to I/O.
+	if t, ok := srv.(interface{ testEmbeddedByValue() }); ok {
+		t.testEmbeddedByValue()
+	}
+	s.RegisterService(&PolicyService_ServiceDesc, srv)
+}
+
+func _PolicyService_PutDenyRule_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(PutDenyRuleRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PolicyServiceServer).PutDenyRule(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: PolicyService_PutDenyRule_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PolicyServiceServer).PutDenyRule(ctx, req.(*PutDenyRuleRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _PolicyService_DeleteDenyRule_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DeleteDenyRuleRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PolicyServiceServer).DeleteDenyRule(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: PolicyService_DeleteDenyRule_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PolicyServiceServer).DeleteDenyRule(ctx, req.(*DeleteDenyRuleRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _PolicyService_ListDenyRules_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListDenyRulesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PolicyServiceServer).ListDenyRules(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: PolicyService_ListDenyRules_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PolicyServiceServer).ListDenyRules(ctx, req.(*ListDenyRulesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+// PolicyService_ServiceDesc is the grpc.ServiceDesc for PolicyService service.
+// It's only intended for direct use with grpc.RegisterService,
+// and not to be introspected or modified (even as a copy)
+var PolicyService_ServiceDesc = grpc.ServiceDesc{
+	ServiceName: "grantd.v1.PolicyService",
+	HandlerType: (*PolicyServiceServer)(nil),
+	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "PutDenyRule",
+			Handler:    _PolicyService_PutDenyRule_Handler,
+		},
+		{
+			MethodName: "DeleteDenyRule",
+			Handler:    _PolicyService_DeleteDenyRule_Handler,
+		},
+		{
+			MethodName: "ListDenyRules",
+			Handler:    _PolicyService_ListDenyRules_Handler,
+		},
+	},
+	Streams:  []grpc.StreamDesc{},
+	Metadata: "grantd/v1/grantd.proto",
+}
+
+const (
 	GroupService_CreateGroup_FullMethodName           = "/grantd.v1.GroupService/CreateGroup"
 	GroupService_DeleteGroup_FullMethodName           = "/grantd.v1.GroupService/DeleteGroup"
 	GroupService_AddGroupAdmin_FullMethodName         = "/grantd.v1.GroupService/AddGroupAdmin"

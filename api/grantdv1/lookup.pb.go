@@ -401,6 +401,8 @@ type ListActionsResponse struct {
 	// Empty on the last page.
 	NextPageToken string `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
 	Index         uint64 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	// If actions has "*": the actions that deny rules exclude from it, sorted.
+	DeniedActions []string `protobuf:"bytes,4,rep,name=denied_actions,json=deniedActions,proto3" json:"denied_actions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -456,6 +458,13 @@ func (x *ListActionsResponse) GetIndex() uint64 {
 	return 0
 }
 
+func (x *ListActionsResponse) GetDeniedActions() []string {
+	if x != nil {
+		return x.DeniedActions
+	}
+	return nil
+}
+
 // Access is one way in which a subject is allowed. There may be others.
 type Access struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -476,7 +485,9 @@ type Access struct {
 	// Set with all_grants, for a delegation: the grant that it was delegated from.
 	ParentGrantId string `protobuf:"bytes,9,opt,name=parent_grant_id,json=parentGrantId,proto3" json:"parent_grant_id,omitempty"`
 	// Set with all_grants, for an elevation: its access request.
-	RequestId     string `protobuf:"bytes,10,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	RequestId string `protobuf:"bytes,10,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// The parts of this access that deny rules override. An access that one rule overrides completely is not listed.
+	Exclusions    []*Exclusion `protobuf:"bytes,11,rep,name=exclusions,proto3" json:"exclusions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -581,6 +592,76 @@ func (x *Access) GetRequestId() string {
 	return ""
 }
 
+func (x *Access) GetExclusions() []*Exclusion {
+	if x != nil {
+		return x.Exclusions
+	}
+	return nil
+}
+
+// Exclusion is what one deny rule denies to a subject now.
+type Exclusion struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	DenyRule string                 `protobuf:"bytes,1,opt,name=deny_rule,json=denyRule,proto3" json:"deny_rule,omitempty"`
+	// The rule's pattern.
+	Resource string `protobuf:"bytes,2,opt,name=resource,proto3" json:"resource,omitempty"`
+	// The rule's actions among those of the access.
+	Actions       []string `protobuf:"bytes,3,rep,name=actions,proto3" json:"actions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Exclusion) Reset() {
+	*x = Exclusion{}
+	mi := &file_grantd_v1_lookup_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Exclusion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Exclusion) ProtoMessage() {}
+
+func (x *Exclusion) ProtoReflect() protoreflect.Message {
+	mi := &file_grantd_v1_lookup_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Exclusion.ProtoReflect.Descriptor instead.
+func (*Exclusion) Descriptor() ([]byte, []int) {
+	return file_grantd_v1_lookup_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Exclusion) GetDenyRule() string {
+	if x != nil {
+		return x.DenyRule
+	}
+	return ""
+}
+
+func (x *Exclusion) GetResource() string {
+	if x != nil {
+		return x.Resource
+	}
+	return ""
+}
+
+func (x *Exclusion) GetActions() []string {
+	if x != nil {
+		return x.Actions
+	}
+	return nil
+}
+
 // PathLink is one membership on a path.
 type PathLink struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -593,7 +674,7 @@ type PathLink struct {
 
 func (x *PathLink) Reset() {
 	*x = PathLink{}
-	mi := &file_grantd_v1_lookup_proto_msgTypes[7]
+	mi := &file_grantd_v1_lookup_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -605,7 +686,7 @@ func (x *PathLink) String() string {
 func (*PathLink) ProtoMessage() {}
 
 func (x *PathLink) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_lookup_proto_msgTypes[7]
+	mi := &file_grantd_v1_lookup_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -618,7 +699,7 @@ func (x *PathLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathLink.ProtoReflect.Descriptor instead.
 func (*PathLink) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_lookup_proto_rawDescGZIP(), []int{7}
+	return file_grantd_v1_lookup_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PathLink) GetGroup() string {
@@ -678,11 +759,12 @@ const file_grantd_v1_lookup_proto_rawDesc = "" +
 	"\bresource\x18\x02 \x01(\tR\bresource\x12\x1b\n" +
 	"\tpage_size\x18\x03 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x04 \x01(\tR\tpageToken\"m\n" +
+	"page_token\x18\x04 \x01(\tR\tpageToken\"\x94\x01\n" +
 	"\x13ListActionsResponse\x12\x18\n" +
 	"\aactions\x18\x01 \x03(\tR\aactions\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05index\"\xe6\x02\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\x12%\n" +
+	"\x0edenied_actions\x18\x04 \x03(\tR\rdeniedActions\"\x9c\x03\n" +
 	"\x06Access\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x1a\n" +
 	"\bresource\x18\x02 \x01(\tR\bresource\x12#\n" +
@@ -696,7 +778,14 @@ const file_grantd_v1_lookup_proto_rawDesc = "" +
 	"\x0fparent_grant_id\x18\t \x01(\tR\rparentGrantId\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\n" +
-	" \x01(\tR\trequestId\"\x80\x01\n" +
+	" \x01(\tR\trequestId\x124\n" +
+	"\n" +
+	"exclusions\x18\v \x03(\v2\x14.grantd.v1.ExclusionR\n" +
+	"exclusions\"^\n" +
+	"\tExclusion\x12\x1b\n" +
+	"\tdeny_rule\x18\x01 \x01(\tR\bdenyRule\x12\x1a\n" +
+	"\bresource\x18\x02 \x01(\tR\bresource\x12\x18\n" +
+	"\aactions\x18\x03 \x03(\tR\aactions\"\x80\x01\n" +
 	"\bPathLink\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12#\n" +
 	"\rmembership_id\x18\x02 \x01(\tR\fmembershipId\x129\n" +
@@ -715,7 +804,7 @@ func file_grantd_v1_lookup_proto_rawDescGZIP() []byte {
 	return file_grantd_v1_lookup_proto_rawDescData
 }
 
-var file_grantd_v1_lookup_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_grantd_v1_lookup_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_grantd_v1_lookup_proto_goTypes = []any{
 	(*ListSubjectsRequest)(nil),   // 0: grantd.v1.ListSubjectsRequest
 	(*ListSubjectsResponse)(nil),  // 1: grantd.v1.ListSubjectsResponse
@@ -724,20 +813,22 @@ var file_grantd_v1_lookup_proto_goTypes = []any{
 	(*ListActionsRequest)(nil),    // 4: grantd.v1.ListActionsRequest
 	(*ListActionsResponse)(nil),   // 5: grantd.v1.ListActionsResponse
 	(*Access)(nil),                // 6: grantd.v1.Access
-	(*PathLink)(nil),              // 7: grantd.v1.PathLink
-	(*timestamppb.Timestamp)(nil), // 8: google.protobuf.Timestamp
+	(*Exclusion)(nil),             // 7: grantd.v1.Exclusion
+	(*PathLink)(nil),              // 8: grantd.v1.PathLink
+	(*timestamppb.Timestamp)(nil), // 9: google.protobuf.Timestamp
 }
 var file_grantd_v1_lookup_proto_depIdxs = []int32{
 	6, // 0: grantd.v1.ListSubjectsResponse.subjects:type_name -> grantd.v1.Access
 	6, // 1: grantd.v1.ListResourcesResponse.resources:type_name -> grantd.v1.Access
-	7, // 2: grantd.v1.Access.path:type_name -> grantd.v1.PathLink
-	8, // 3: grantd.v1.Access.expires_at:type_name -> google.protobuf.Timestamp
-	8, // 4: grantd.v1.PathLink.expires_at:type_name -> google.protobuf.Timestamp
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	8, // 2: grantd.v1.Access.path:type_name -> grantd.v1.PathLink
+	9, // 3: grantd.v1.Access.expires_at:type_name -> google.protobuf.Timestamp
+	7, // 4: grantd.v1.Access.exclusions:type_name -> grantd.v1.Exclusion
+	9, // 5: grantd.v1.PathLink.expires_at:type_name -> google.protobuf.Timestamp
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_grantd_v1_lookup_proto_init() }
@@ -751,7 +842,7 @@ func file_grantd_v1_lookup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_grantd_v1_lookup_proto_rawDesc), len(file_grantd_v1_lookup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1403,6 +1403,8 @@ type Write struct {
 	//	*Write_RevokeToken
 	//	*Write_RecordAuthorityScopes
 	//	*Write_RecordImport
+	//	*Write_PutDenyRule
+	//	*Write_DeleteDenyRule
 	//	*Write_MigrateDelegations
 	Operation     isWrite_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
@@ -1860,6 +1862,24 @@ func (x *Write) GetRecordImport() *RecordImportRequest {
 	return nil
 }
 
+func (x *Write) GetPutDenyRule() *PutDenyRuleRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*Write_PutDenyRule); ok {
+			return x.PutDenyRule
+		}
+	}
+	return nil
+}
+
+func (x *Write) GetDeleteDenyRule() *DeleteDenyRuleRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*Write_DeleteDenyRule); ok {
+			return x.DeleteDenyRule
+		}
+	}
+	return nil
+}
+
 func (x *Write) GetMigrateDelegations() *MigrateDelegationsRequest {
 	if x != nil {
 		if x, ok := x.Operation.(*Write_MigrateDelegations); ok {
@@ -2057,6 +2077,14 @@ type Write_RecordImport struct {
 	RecordImport *RecordImportRequest `protobuf:"bytes,70,opt,name=record_import,json=recordImport,proto3,oneof"`
 }
 
+type Write_PutDenyRule struct {
+	PutDenyRule *PutDenyRuleRequest `protobuf:"bytes,80,opt,name=put_deny_rule,json=putDenyRule,proto3,oneof"`
+}
+
+type Write_DeleteDenyRule struct {
+	DeleteDenyRule *DeleteDenyRuleRequest `protobuf:"bytes,81,opt,name=delete_deny_rule,json=deleteDenyRule,proto3,oneof"`
+}
+
 type Write_MigrateDelegations struct {
 	MigrateDelegations *MigrateDelegationsRequest `protobuf:"bytes,36,opt,name=migrate_delegations,json=migrateDelegations,proto3,oneof"`
 }
@@ -2153,6 +2181,10 @@ func (*Write_RecordAuthorityScopes) isWrite_Operation() {}
 
 func (*Write_RecordImport) isWrite_Operation() {}
 
+func (*Write_PutDenyRule) isWrite_Operation() {}
+
+func (*Write_DeleteDenyRule) isWrite_Operation() {}
+
 func (*Write_MigrateDelegations) isWrite_Operation() {}
 
 // WriteResult is the outcome of one write.
@@ -2173,7 +2205,9 @@ type WriteResult struct {
 	// cluster is upgraded from the first release, or if the replica was replacing its state.
 	Removal *Removal `protobuf:"bytes,7,opt,name=removal,proto3" json:"removal,omitempty"`
 	// The new or renewed membership.
-	Membership    *Membership `protobuf:"bytes,20,opt,name=membership,proto3" json:"membership,omitempty"`
+	Membership *Membership `protobuf:"bytes,20,opt,name=membership,proto3" json:"membership,omitempty"`
+	// The new or replaced deny rule.
+	DenyRule      *DenyRule `protobuf:"bytes,21,opt,name=deny_rule,json=denyRule,proto3" json:"deny_rule,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2260,6 +2294,13 @@ func (x *WriteResult) GetRemoval() *Removal {
 func (x *WriteResult) GetMembership() *Membership {
 	if x != nil {
 		return x.Membership
+	}
+	return nil
+}
+
+func (x *WriteResult) GetDenyRule() *DenyRule {
+	if x != nil {
+		return x.DenyRule
 	}
 	return nil
 }
@@ -2660,7 +2701,7 @@ var File_grantd_v1_write_proto protoreflect.FileDescriptor
 
 const file_grantd_v1_write_proto_rawDesc = "" +
 	"\n" +
-	"\x15grantd/v1/write.proto\x12\tgrantd.v1\x1a google/protobuf/descriptor.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17grantd/v1/cluster.proto\x1a\x19grantd/v1/directory.proto\x1a\x19grantd/v1/elevation.proto\x1a\x15grantd/v1/group.proto\x1a\x15grantd/v1/model.proto\x1a\x16grantd/v1/person.proto\x1a\x15grantd/v1/quota.proto\"\xdf\x03\n" +
+	"\x15grantd/v1/write.proto\x12\tgrantd.v1\x1a google/protobuf/descriptor.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17grantd/v1/cluster.proto\x1a\x19grantd/v1/directory.proto\x1a\x19grantd/v1/elevation.proto\x1a\x15grantd/v1/group.proto\x1a\x15grantd/v1/model.proto\x1a\x16grantd/v1/person.proto\x1a\x16grantd/v1/policy.proto\x1a\x15grantd/v1/quota.proto\"\xdf\x03\n" +
 	"\fGrantRequest\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x1a\n" +
@@ -2776,7 +2817,7 @@ const file_grantd_v1_write_proto_rawDesc = "" +
 	"\x05Audit\x12\x15\n" +
 	"\x11AUDIT_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aROUTINE\x10\x01\x12\f\n" +
-	"\bSECURITY\x10\x02\"\xa7\x1f\n" +
+	"\bSECURITY\x10\x02\"\xd2 \n" +
 	"\x05Write\x12;\n" +
 	"\x05grant\x18\x01 \x01(\v2\x17.grantd.v1.GrantRequestB\n" +
 	"\xa2\x9f\x19\x06\b\x01\x10\x01\x18\x01H\x00R\x05grant\x12D\n" +
@@ -2874,10 +2915,14 @@ const file_grantd_v1_write_proto_rawDesc = "" +
 	"\x17record_authority_scopes\x18B \x01(\v2'.grantd.v1.RecordAuthorityScopesRequestB\n" +
 	"\xa2\x9f\x19\x06\b\x03\x10\x02\x18\x04H\x00R\x15recordAuthorityScopes\x12Q\n" +
 	"\rrecord_import\x18F \x01(\v2\x1e.grantd.v1.RecordImportRequestB\n" +
-	"\xa2\x9f\x19\x06\b\x03\x10\x01\x18\x04H\x00R\frecordImport\x12c\n" +
+	"\xa2\x9f\x19\x06\b\x03\x10\x01\x18\x04H\x00R\frecordImport\x12O\n" +
+	"\rput_deny_rule\x18P \x01(\v2\x1d.grantd.v1.PutDenyRuleRequestB\n" +
+	"\xa2\x9f\x19\x06\b\x01\x10\x02\x18\x05H\x00R\vputDenyRule\x12X\n" +
+	"\x10delete_deny_rule\x18Q \x01(\v2 .grantd.v1.DeleteDenyRuleRequestB\n" +
+	"\xa2\x9f\x19\x06\b\x01\x10\x02\x18\x05H\x00R\x0edeleteDenyRule\x12c\n" +
 	"\x13migrate_delegations\x18$ \x01(\v2$.grantd.v1.MigrateDelegationsRequestB\n" +
 	"\xa2\x9f\x19\x06\b\x03\x10\x01\x18\x05H\x00R\x12migrateDelegationsB\v\n" +
-	"\toperation\"\x81\x03\n" +
+	"\toperation\"\xb3\x03\n" +
 	"\vWriteResult\x12&\n" +
 	"\x05grant\x18\x01 \x01(\v2\x10.grantd.v1.GrantR\x05grant\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x129\n" +
@@ -2889,7 +2934,8 @@ const file_grantd_v1_write_proto_rawDesc = "" +
 	"\aremoval\x18\a \x01(\v2\x12.grantd.v1.RemovalR\aremoval\x125\n" +
 	"\n" +
 	"membership\x18\x14 \x01(\v2\x15.grantd.v1.MembershipR\n" +
-	"membership\"\xfb\x01\n" +
+	"membership\x120\n" +
+	"\tdeny_rule\x18\x15 \x01(\v2\x13.grantd.v1.DenyRuleR\bdenyRule\"\xfb\x01\n" +
 	"\aRemoval\x12\x18\n" +
 	"\amatched\x18\x01 \x01(\bR\amatched\x12\x1f\n" +
 	"\vgrant_count\x18\x02 \x01(\rR\n" +
@@ -2986,13 +3032,16 @@ var file_grantd_v1_write_proto_goTypes = []any{
 	(*LinkSubjectRequest)(nil),           // 51: grantd.v1.LinkSubjectRequest
 	(*UnlinkSubjectRequest)(nil),         // 52: grantd.v1.UnlinkSubjectRequest
 	(*ConfirmPersonRequest)(nil),         // 53: grantd.v1.ConfirmPersonRequest
-	(*MigrateDelegationsRequest)(nil),    // 54: grantd.v1.MigrateDelegationsRequest
-	(*Grant)(nil),                        // 55: grantd.v1.Grant
-	(*Error)(nil),                        // 56: grantd.v1.Error
-	(*Entitlement)(nil),                  // 57: grantd.v1.Entitlement
-	(*AccessRequest)(nil),                // 58: grantd.v1.AccessRequest
-	(*Membership)(nil),                   // 59: grantd.v1.Membership
-	(*descriptorpb.FieldOptions)(nil),    // 60: google.protobuf.FieldOptions
+	(*PutDenyRuleRequest)(nil),           // 54: grantd.v1.PutDenyRuleRequest
+	(*DeleteDenyRuleRequest)(nil),        // 55: grantd.v1.DeleteDenyRuleRequest
+	(*MigrateDelegationsRequest)(nil),    // 56: grantd.v1.MigrateDelegationsRequest
+	(*Grant)(nil),                        // 57: grantd.v1.Grant
+	(*Error)(nil),                        // 58: grantd.v1.Error
+	(*Entitlement)(nil),                  // 59: grantd.v1.Entitlement
+	(*AccessRequest)(nil),                // 60: grantd.v1.AccessRequest
+	(*Membership)(nil),                   // 61: grantd.v1.Membership
+	(*DenyRule)(nil),                     // 62: grantd.v1.DenyRule
+	(*descriptorpb.FieldOptions)(nil),    // 63: google.protobuf.FieldOptions
 }
 var file_grantd_v1_write_proto_depIdxs = []int32{
 	25, // 0: grantd.v1.GrantRequest.ttl:type_name -> google.protobuf.Duration
@@ -3064,24 +3113,27 @@ var file_grantd_v1_write_proto_depIdxs = []int32{
 	22, // 66: grantd.v1.Write.revoke_token:type_name -> grantd.v1.RevokeTokenRequest
 	23, // 67: grantd.v1.Write.record_authority_scopes:type_name -> grantd.v1.RecordAuthorityScopesRequest
 	5,  // 68: grantd.v1.Write.record_import:type_name -> grantd.v1.RecordImportRequest
-	54, // 69: grantd.v1.Write.migrate_delegations:type_name -> grantd.v1.MigrateDelegationsRequest
-	55, // 70: grantd.v1.WriteResult.grant:type_name -> grantd.v1.Grant
-	26, // 71: grantd.v1.WriteResult.time_floor:type_name -> google.protobuf.Timestamp
-	56, // 72: grantd.v1.WriteResult.error:type_name -> grantd.v1.Error
-	57, // 73: grantd.v1.WriteResult.entitlement:type_name -> grantd.v1.Entitlement
-	58, // 74: grantd.v1.WriteResult.request:type_name -> grantd.v1.AccessRequest
-	19, // 75: grantd.v1.WriteResult.removal:type_name -> grantd.v1.Removal
-	59, // 76: grantd.v1.WriteResult.membership:type_name -> grantd.v1.Membership
-	17, // 77: grantd.v1.BatchWriteRequest.writes:type_name -> grantd.v1.Write
-	18, // 78: grantd.v1.BatchWriteResponse.results:type_name -> grantd.v1.WriteResult
-	24, // 79: grantd.v1.RecordAuthorityScopesRequest.scopes:type_name -> grantd.v1.AuthorityScope
-	60, // 80: grantd.v1.declaration:extendee -> google.protobuf.FieldOptions
-	16, // 81: grantd.v1.declaration:type_name -> grantd.v1.WriteDeclaration
-	82, // [82:82] is the sub-list for method output_type
-	82, // [82:82] is the sub-list for method input_type
-	81, // [81:82] is the sub-list for extension type_name
-	80, // [80:81] is the sub-list for extension extendee
-	0,  // [0:80] is the sub-list for field type_name
+	54, // 69: grantd.v1.Write.put_deny_rule:type_name -> grantd.v1.PutDenyRuleRequest
+	55, // 70: grantd.v1.Write.delete_deny_rule:type_name -> grantd.v1.DeleteDenyRuleRequest
+	56, // 71: grantd.v1.Write.migrate_delegations:type_name -> grantd.v1.MigrateDelegationsRequest
+	57, // 72: grantd.v1.WriteResult.grant:type_name -> grantd.v1.Grant
+	26, // 73: grantd.v1.WriteResult.time_floor:type_name -> google.protobuf.Timestamp
+	58, // 74: grantd.v1.WriteResult.error:type_name -> grantd.v1.Error
+	59, // 75: grantd.v1.WriteResult.entitlement:type_name -> grantd.v1.Entitlement
+	60, // 76: grantd.v1.WriteResult.request:type_name -> grantd.v1.AccessRequest
+	19, // 77: grantd.v1.WriteResult.removal:type_name -> grantd.v1.Removal
+	61, // 78: grantd.v1.WriteResult.membership:type_name -> grantd.v1.Membership
+	62, // 79: grantd.v1.WriteResult.deny_rule:type_name -> grantd.v1.DenyRule
+	17, // 80: grantd.v1.BatchWriteRequest.writes:type_name -> grantd.v1.Write
+	18, // 81: grantd.v1.BatchWriteResponse.results:type_name -> grantd.v1.WriteResult
+	24, // 82: grantd.v1.RecordAuthorityScopesRequest.scopes:type_name -> grantd.v1.AuthorityScope
+	63, // 83: grantd.v1.declaration:extendee -> google.protobuf.FieldOptions
+	16, // 84: grantd.v1.declaration:type_name -> grantd.v1.WriteDeclaration
+	85, // [85:85] is the sub-list for method output_type
+	85, // [85:85] is the sub-list for method input_type
+	84, // [84:85] is the sub-list for extension type_name
+	83, // [83:84] is the sub-list for extension extendee
+	0,  // [0:83] is the sub-list for field type_name
 }
 
 func init() { file_grantd_v1_write_proto_init() }
@@ -3095,6 +3147,7 @@ func file_grantd_v1_write_proto_init() {
 	file_grantd_v1_group_proto_init()
 	file_grantd_v1_model_proto_init()
 	file_grantd_v1_person_proto_init()
+	file_grantd_v1_policy_proto_init()
 	file_grantd_v1_quota_proto_init()
 	file_grantd_v1_write_proto_msgTypes[15].OneofWrappers = []any{
 		(*Write_Grant)(nil),
@@ -3143,6 +3196,8 @@ func file_grantd_v1_write_proto_init() {
 		(*Write_RevokeToken)(nil),
 		(*Write_RecordAuthorityScopes)(nil),
 		(*Write_RecordImport)(nil),
+		(*Write_PutDenyRule)(nil),
+		(*Write_DeleteDenyRule)(nil),
 		(*Write_MigrateDelegations)(nil),
 	}
 	type x struct{}

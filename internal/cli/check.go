@@ -95,6 +95,12 @@ func newExplainCommand() *cobra.Command {
 		}
 		return s.printResult(response, func(t *table) {
 			t.addDecisionFields(response.GetDecision())
+			for _, explained := range response.GetDenyRules() {
+				t.addRow()
+				t.addRow(fmt.Sprintf("Deny rule %s: %s", explained.GetRule().GetName(), explained.GetExplanation()))
+				t.addDenyRuleHeader()
+				t.addDenyRuleRow(explained.GetRule())
+			}
 			for i, candidate := range response.GetCandidates() {
 				t.addRow()
 				t.addRow(fmt.Sprintf("Candidate %d, %s: %s", i+1, candidate.GetReason(), candidate.GetExplanation()))

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/model"
 )
 
 func newListSubjectsCommand() *cobra.Command {
@@ -53,15 +54,20 @@ func newListActionsCommand() *cobra.Command {
 	bindOperands(command, "subject", "resource")
 	return newClientCommand(command, func(ctx context.Context, s *session) error {
 		response := &pb.ListActionsResponse{}
-		for action, err := range s.client.ListAllActions(ctx, request) {
+		for isFirstPage := true; isFirstPage || request.PageToken != ""; isFirstPage = false {
+			page, err := s.client.ListActions(ctx, request)
 			if err != nil {
 				return err
 			}
-			response.Actions = append(response.Actions, action)
+			response.Actions, request.PageToken = append(response.Actions, page.Actions...), page.NextPageToken
+			response.DeniedActions = model.CanonicalizeActions(append(response.DeniedActions, page.DeniedActions...))
 		}
 		return s.printResult(response, func(t *table) {
 			t.addRow("ACTION")
 			for _, action := range response.Actions {
+				if action == model.AllActions && len(response.DeniedActions) > 0 {
+					action += " (except " + strings.Join(response.DeniedActions, ",") + ")"
+				}
 				t.addRow(action)
 			}
 		})
@@ -95,7 +101,7 @@ func printAccesses(p printer, field string, accesses iter.Seq2[*pb.Access, error
 	}
 	return printItems(p, field, accesses, func(t *table) { t.addRow(header...) }, func(t *table, a *pb.Access) {
 		cells := []string{
-			a.GetSubject(), a.GetResource(), formatPath(a.GetPath()), formatTimestamp(a.GetExpiresAt()), a.GetGrantId(),
+			a.GetSubject(), formatRestrictedResource(a), formatPath(a.GetPath()), formatTimestamp(a.GetExpiresAt()), a.GetGrantId(),
 			formatActions(a.GetActions(), nil), strings.Join(a.GetOtherGroups(), ","),
 		}
 		t.addRow(cells[:len(header)]...)

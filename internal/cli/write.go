@@ -43,6 +43,8 @@ func newSessionWriteCommand(command *cobra.Command, operationID *string,
 				t.addEntitlementFields(result.GetEntitlement())
 			case result.GetGrant() != nil:
 				t.addGrantFields(result.GetGrant())
+			case result.GetDenyRule() != nil:
+				t.addDenyRuleFields(result.GetDenyRule())
 			case result.GetMembership() != nil:
 				t.addMembershipFields(result.GetMembership())
 			default:

@@ -12,7 +12,8 @@ func CanEndAccess(kind pb.Change_Kind) bool {
 	case pb.Change_GRANT_CREATED, pb.Change_GRANT_RENEWED, pb.Change_GRANT_EXPIRED, pb.Change_GRANTS_ACCEPTED,
 		pb.Change_GROUP_CREATED, pb.Change_MEMBER_ADDED, pb.Change_MEMBERSHIP_RENEWED, pb.Change_MEMBERSHIP_EXPIRED,
 		pb.Change_ENTITLEMENT_CREATED, pb.Change_ENTITLEMENT_UPDATED, pb.Change_ENTITLEMENT_NARROWED, pb.Change_SUBJECT_REINSTATED,
-		pb.Change_REQUEST_CREATED, pb.Change_REQUEST_APPROVED, pb.Change_REQUEST_DENIED, pb.Change_REQUEST_CANCELED:
+		pb.Change_REQUEST_CREATED, pb.Change_REQUEST_APPROVED, pb.Change_REQUEST_DENIED, pb.Change_REQUEST_CANCELED,
+		pb.Change_DENY_RULE_DELETED:
 		return false
 	default:
 		return true
@@ -28,7 +29,10 @@ func CanEndAllow(change *pb.Change, query Query) bool {
 		return (change.Cascades || change.Subject == query.Subject) &&
 			Pattern{Text: change.Resource, HasWildcards: change.HasWildcards}.Covers(Pattern{Text: query.Resource})
 	case pb.Change_ACTION_SET_CHANGED:
-		return slices.Contains(change.RemovedActions, query.Action)
+		return slices.Contains(change.RemovedActions, query.Action) ||
+			len(change.DenyRules) > 0 && slices.Contains(change.Actions, query.Action)
+	case pb.Change_DENY_RULE_PUT:
+		return CoversActions(change.Actions, []string{query.Action}) && NewPattern(change.Resource).Covers(Pattern{Text: query.Resource})
 	default:
 		return CanEndAccess(change.GetKind())
 	}

@@ -68,12 +68,20 @@ type Horizon struct {
 // Decision answers a Query.
 type Decision struct {
 	Reason pb.Reason
-	// GrantID and its validity are zero for NO_GRANT. Memberships narrow the validity of a group's grant.
+	// For DENIED_BY_RULE, these report that the interval contains the start or the end of a denying rule, or of an exemption from one.
+	IsRuleUncertain, IsExemptionUncertain bool
+	// GrantID and its validity are zero for NO_GRANT and DENIED_BY_RULE.
+	// Memberships narrow the validity of a group's grant, and deny rules that of an allow.
 	GrantID              ID
 	NotBefore, ExpiresAt Time
 	// ChangedIndex starts a range of log indexes, ending at the horizon, over
 	// which the decision holds.
 	ChangedIndex uint64
+}
+
+// IsUncertain reports whether d is a denial that a narrower interval could turn into an allow.
+func (d *Decision) IsUncertain() bool {
+	return d.Reason == pb.Reason_VALIDITY_UNCERTAIN || d.IsRuleUncertain || d.IsExemptionUncertain
 }
 
 // EvaluateValidity returns what a grant that is not revoked answers at a time within interval.

@@ -182,6 +182,7 @@ func newResult(e *execution.Context, write *pb.Write, outcome *wire.StoredOutcom
 		Request:     entity.HideSuspensionReason(outcome.Result.GetRequest()),
 		Removal:     outcome.Result.GetRemoval(),
 		Membership:  outcome.Result.GetMembership(),
+		DenyRule:    outcome.Result.GetDenyRule(),
 	}
 	op := newOperation(write)
 	if described, isDescriber := op.(execution.ResultDescriber); isDescriber {
@@ -215,7 +216,11 @@ func applyWrite(e *execution.Context, write *pb.Write, laterIDs []string) *wire.
 	if recorded := idempotency.FindOutcome(e, requestHash); recorded != nil {
 		return recorded
 	}
-	if failure = cmp.Or(idempotency.AdmitOperation(e, kind.Class), e.CheckExpansionBudget()); failure != nil {
+	class := kind.Class
+	if restriction, isRestriction := op.(execution.Restriction); isRestriction && e.ClockFailure != nil && restriction.NeedsNoClock(e) {
+		class = pb.WriteDeclaration_REVOCATION
+	}
+	if failure = cmp.Or(idempotency.AdmitOperation(e, class), e.CheckExpansionBudget()); failure != nil {
 		return execution.NewFailedOutcome(failure)
 	}
 	if refusal := idempotency.CheckBatchOrder(e, laterIDs); refusal != nil {

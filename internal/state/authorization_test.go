@@ -96,6 +96,11 @@ var operationTests = []struct {
 	{"put action set", newGroupWriter(`put_action_set {name: "viewer" actions: "list"}`), []string{"admin"}, true, false},
 	{"remove actions", newGroupWriter(`remove_actions {name: "viewer" actions: "read"}`), []string{"admin"}, false, true},
 	{"delete action set", newGroupWriter(`delete_action_set {name: "viewer"}`), []string{"admin"}, false, true},
+	{"put deny rule", newGroupWriter(`put_deny_rule {name: "x" resource: "x" actions: "x" ttl {seconds: 9}}`), []string{"admin"}, true, false},
+	{"delete deny rule", func(f *statetest.Fixture, _ *pb.Grant) *pb.Write {
+		f.RunWrite("admin", `put_deny_rule {name: "x" resource: "x" actions: "x" ttl {seconds: 900000}}`)
+		return f.ParseWrite(`delete_deny_rule {name: "x"}`)
+	}, []string{"admin"}, true, false},
 	{"migrate delegations", newGroupWriter(`migrate_delegations {last: true}`), []string{"admin"}, false, false},
 	{"suspend", func(f *statetest.Fixture, _ *pb.Grant) *pb.Write { return f.NewSuspension("bob") }, []string{"admin"}, false, true},
 	{"reinstate", func(f *statetest.Fixture, _ *pb.Grant) *pb.Write {

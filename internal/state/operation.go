@@ -14,6 +14,7 @@ import (
 	"polaris.example/grantd/internal/state/writes/accesscontrol"
 	"polaris.example/grantd/internal/state/writes/actionsets"
 	"polaris.example/grantd/internal/state/writes/cluster"
+	"polaris.example/grantd/internal/state/writes/denyrules"
 	"polaris.example/grantd/internal/state/writes/elevation"
 	"polaris.example/grantd/internal/state/writes/grants"
 	"polaris.example/grantd/internal/state/writes/groups"
@@ -116,6 +117,10 @@ func newOperation(write *pb.Write) execution.Operation {
 		return actionsets.NewRemoveActions(request.RemoveActions)
 	case *pb.Write_MigrateDelegations:
 		return actionsets.NewMigrateDelegations(request.MigrateDelegations)
+	case *pb.Write_PutDenyRule:
+		return denyrules.NewPutDenyRule(request.PutDenyRule)
+	case *pb.Write_DeleteDenyRule:
+		return denyrules.NewDeleteDenyRule(request.DeleteDenyRule)
 	case *pb.Write_DeleteActionSet:
 		return actionsets.NewDeleteActionSet(request.DeleteActionSet)
 	default:

@@ -444,6 +444,8 @@ type IndexChange struct {
 	//	*IndexChange_PutActionSet
 	//	*IndexChange_Remove
 	//	*IndexChange_LimitActions
+	//	*IndexChange_AddDenyRule
+	//	*IndexChange_EndDenyRule
 	Kind          isIndexChange_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -558,6 +560,24 @@ func (x *IndexChange) GetLimitActions() *IndexActionLimit {
 	return nil
 }
 
+func (x *IndexChange) GetAddDenyRule() *IndexDenyRule {
+	if x != nil {
+		if x, ok := x.Kind.(*IndexChange_AddDenyRule); ok {
+			return x.AddDenyRule
+		}
+	}
+	return nil
+}
+
+func (x *IndexChange) GetEndDenyRule() *IndexDenyRule {
+	if x != nil {
+		if x, ok := x.Kind.(*IndexChange_EndDenyRule); ok {
+			return x.EndDenyRule
+		}
+	}
+	return nil
+}
+
 type isIndexChange_Kind interface {
 	isIndexChange_Kind()
 }
@@ -595,6 +615,15 @@ type IndexChange_LimitActions struct {
 	LimitActions *IndexActionLimit `protobuf:"bytes,8,opt,name=limit_actions,json=limitActions,proto3,oneof"`
 }
 
+type IndexChange_AddDenyRule struct {
+	AddDenyRule *IndexDenyRule `protobuf:"bytes,9,opt,name=add_deny_rule,json=addDenyRule,proto3,oneof"`
+}
+
+type IndexChange_EndDenyRule struct {
+	// Only name, resource and index are set.
+	EndDenyRule *IndexDenyRule `protobuf:"bytes,10,opt,name=end_deny_rule,json=endDenyRule,proto3,oneof"`
+}
+
 func (*IndexChange_Add) isIndexChange_Kind() {}
 
 func (*IndexChange_Revoke) isIndexChange_Kind() {}
@@ -611,6 +640,103 @@ func (*IndexChange_Remove) isIndexChange_Kind() {}
 
 func (*IndexChange_LimitActions) isIndexChange_Kind() {}
 
+func (*IndexChange_AddDenyRule) isIndexChange_Kind() {}
+
+func (*IndexChange_EndDenyRule) isIndexChange_Kind() {}
+
+// IndexDenyRule is a model.DenyRule.
+type IndexDenyRule struct {
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	Name               string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Resource           string                 `protobuf:"bytes,2,opt,name=resource,proto3" json:"resource,omitempty"`
+	Actions            []string               `protobuf:"bytes,3,rep,name=actions,proto3" json:"actions,omitempty"`
+	ExceptGroups       []string               `protobuf:"bytes,4,rep,name=except_groups,json=exceptGroups,proto3" json:"except_groups,omitempty"`
+	NotBeforeUnixNanos int64                  `protobuf:"fixed64,5,opt,name=not_before_unix_nanos,json=notBeforeUnixNanos,proto3" json:"not_before_unix_nanos,omitempty"`
+	ExpiresAtUnixNanos int64                  `protobuf:"fixed64,6,opt,name=expires_at_unix_nanos,json=expiresAtUnixNanos,proto3" json:"expires_at_unix_nanos,omitempty"`
+	Index              uint64                 `protobuf:"varint,7,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *IndexDenyRule) Reset() {
+	*x = IndexDenyRule{}
+	mi := &file_grantd_wire_v1_feed_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IndexDenyRule) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IndexDenyRule) ProtoMessage() {}
+
+func (x *IndexDenyRule) ProtoReflect() protoreflect.Message {
+	mi := &file_grantd_wire_v1_feed_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IndexDenyRule.ProtoReflect.Descriptor instead.
+func (*IndexDenyRule) Descriptor() ([]byte, []int) {
+	return file_grantd_wire_v1_feed_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *IndexDenyRule) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *IndexDenyRule) GetResource() string {
+	if x != nil {
+		return x.Resource
+	}
+	return ""
+}
+
+func (x *IndexDenyRule) GetActions() []string {
+	if x != nil {
+		return x.Actions
+	}
+	return nil
+}
+
+func (x *IndexDenyRule) GetExceptGroups() []string {
+	if x != nil {
+		return x.ExceptGroups
+	}
+	return nil
+}
+
+func (x *IndexDenyRule) GetNotBeforeUnixNanos() int64 {
+	if x != nil {
+		return x.NotBeforeUnixNanos
+	}
+	return 0
+}
+
+func (x *IndexDenyRule) GetExpiresAtUnixNanos() int64 {
+	if x != nil {
+		return x.ExpiresAtUnixNanos
+	}
+	return 0
+}
+
+func (x *IndexDenyRule) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 // IndexActionLimit is a model.ActionLimit.
 type IndexActionLimit struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
@@ -625,7 +751,7 @@ type IndexActionLimit struct {
 
 func (x *IndexActionLimit) Reset() {
 	*x = IndexActionLimit{}
-	mi := &file_grantd_wire_v1_feed_proto_msgTypes[7]
+	mi := &file_grantd_wire_v1_feed_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -637,7 +763,7 @@ func (x *IndexActionLimit) String() string {
 func (*IndexActionLimit) ProtoMessage() {}
 
 func (x *IndexActionLimit) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_feed_proto_msgTypes[7]
+	mi := &file_grantd_wire_v1_feed_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -650,7 +776,7 @@ func (x *IndexActionLimit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexActionLimit.ProtoReflect.Descriptor instead.
 func (*IndexActionLimit) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_feed_proto_rawDescGZIP(), []int{7}
+	return file_grantd_wire_v1_feed_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *IndexActionLimit) GetId() []byte {
@@ -712,7 +838,7 @@ type IndexRecord struct {
 
 func (x *IndexRecord) Reset() {
 	*x = IndexRecord{}
-	mi := &file_grantd_wire_v1_feed_proto_msgTypes[8]
+	mi := &file_grantd_wire_v1_feed_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -724,7 +850,7 @@ func (x *IndexRecord) String() string {
 func (*IndexRecord) ProtoMessage() {}
 
 func (x *IndexRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_feed_proto_msgTypes[8]
+	mi := &file_grantd_wire_v1_feed_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -737,7 +863,7 @@ func (x *IndexRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexRecord.ProtoReflect.Descriptor instead.
 func (*IndexRecord) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_feed_proto_rawDescGZIP(), []int{8}
+	return file_grantd_wire_v1_feed_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *IndexRecord) GetId() []byte {
@@ -855,7 +981,7 @@ type IndexRevocation struct {
 
 func (x *IndexRevocation) Reset() {
 	*x = IndexRevocation{}
-	mi := &file_grantd_wire_v1_feed_proto_msgTypes[9]
+	mi := &file_grantd_wire_v1_feed_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -867,7 +993,7 @@ func (x *IndexRevocation) String() string {
 func (*IndexRevocation) ProtoMessage() {}
 
 func (x *IndexRevocation) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_feed_proto_msgTypes[9]
+	mi := &file_grantd_wire_v1_feed_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -880,7 +1006,7 @@ func (x *IndexRevocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexRevocation.ProtoReflect.Descriptor instead.
 func (*IndexRevocation) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_feed_proto_rawDescGZIP(), []int{9}
+	return file_grantd_wire_v1_feed_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *IndexRevocation) GetId() []byte {
@@ -908,7 +1034,7 @@ type IndexSubjectRevocation struct {
 
 func (x *IndexSubjectRevocation) Reset() {
 	*x = IndexSubjectRevocation{}
-	mi := &file_grantd_wire_v1_feed_proto_msgTypes[10]
+	mi := &file_grantd_wire_v1_feed_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -920,7 +1046,7 @@ func (x *IndexSubjectRevocation) String() string {
 func (*IndexSubjectRevocation) ProtoMessage() {}
 
 func (x *IndexSubjectRevocation) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_feed_proto_msgTypes[10]
+	mi := &file_grantd_wire_v1_feed_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -933,7 +1059,7 @@ func (x *IndexSubjectRevocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexSubjectRevocation.ProtoReflect.Descriptor instead.
 func (*IndexSubjectRevocation) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_feed_proto_rawDescGZIP(), []int{10}
+	return file_grantd_wire_v1_feed_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *IndexSubjectRevocation) GetSubject() string {
@@ -967,7 +1093,7 @@ type IndexSuspension struct {
 
 func (x *IndexSuspension) Reset() {
 	*x = IndexSuspension{}
-	mi := &file_grantd_wire_v1_feed_proto_msgTypes[11]
+	mi := &file_grantd_wire_v1_feed_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -979,7 +1105,7 @@ func (x *IndexSuspension) String() string {
 func (*IndexSuspension) ProtoMessage() {}
 
 func (x *IndexSuspension) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_feed_proto_msgTypes[11]
+	mi := &file_grantd_wire_v1_feed_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -992,7 +1118,7 @@ func (x *IndexSuspension) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexSuspension.ProtoReflect.Descriptor instead.
 func (*IndexSuspension) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_feed_proto_rawDescGZIP(), []int{11}
+	return file_grantd_wire_v1_feed_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *IndexSuspension) GetThroughId() []byte {
@@ -1020,7 +1146,7 @@ type IndexRenewal struct {
 
 func (x *IndexRenewal) Reset() {
 	*x = IndexRenewal{}
-	mi := &file_grantd_wire_v1_feed_proto_msgTypes[12]
+	mi := &file_grantd_wire_v1_feed_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1032,7 +1158,7 @@ func (x *IndexRenewal) String() string {
 func (*IndexRenewal) ProtoMessage() {}
 
 func (x *IndexRenewal) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_feed_proto_msgTypes[12]
+	mi := &file_grantd_wire_v1_feed_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1045,7 +1171,7 @@ func (x *IndexRenewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexRenewal.ProtoReflect.Descriptor instead.
 func (*IndexRenewal) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_feed_proto_rawDescGZIP(), []int{12}
+	return file_grantd_wire_v1_feed_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *IndexRenewal) GetId() []byte {
@@ -1081,7 +1207,7 @@ type IndexActionSet struct {
 
 func (x *IndexActionSet) Reset() {
 	*x = IndexActionSet{}
-	mi := &file_grantd_wire_v1_feed_proto_msgTypes[13]
+	mi := &file_grantd_wire_v1_feed_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1093,7 +1219,7 @@ func (x *IndexActionSet) String() string {
 func (*IndexActionSet) ProtoMessage() {}
 
 func (x *IndexActionSet) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_feed_proto_msgTypes[13]
+	mi := &file_grantd_wire_v1_feed_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1106,7 +1232,7 @@ func (x *IndexActionSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexActionSet.ProtoReflect.Descriptor instead.
 func (*IndexActionSet) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_feed_proto_rawDescGZIP(), []int{13}
+	return file_grantd_wire_v1_feed_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *IndexActionSet) GetName() string {
@@ -1174,7 +1300,7 @@ const file_grantd_wire_v1_feed_proto_rawDesc = "" +
 	"\x0ereleased_index\x18\x04 \x01(\x04R\rreleasedIndex\x12.\n" +
 	"\x13earliest_unix_nanos\x18\x05 \x01(\x10R\x11earliestUnixNanos\x12*\n" +
 	"\x11latest_unix_nanos\x18\x06 \x01(\x10R\x0flatestUnixNanos\x12<\n" +
-	"\x1bmax_final_expiry_unix_nanos\x18\a \x01(\x10R\x17maxFinalExpiryUnixNanos\"\xfd\x03\n" +
+	"\x1bmax_final_expiry_unix_nanos\x18\a \x01(\x10R\x17maxFinalExpiryUnixNanos\"\x87\x05\n" +
 	"\vIndexChange\x12/\n" +
 	"\x03add\x18\x01 \x01(\v2\x1b.grantd.wire.v1.IndexRecordH\x00R\x03add\x129\n" +
 	"\x06revoke\x18\x02 \x01(\v2\x1f.grantd.wire.v1.IndexRevocationH\x00R\x06revoke\x12O\n" +
@@ -1183,8 +1309,19 @@ const file_grantd_wire_v1_feed_proto_rawDesc = "" +
 	"\x05renew\x18\x05 \x01(\v2\x1c.grantd.wire.v1.IndexRenewalH\x00R\x05renew\x12F\n" +
 	"\x0eput_action_set\x18\x06 \x01(\v2\x1e.grantd.wire.v1.IndexActionSetH\x00R\fputActionSet\x12\x18\n" +
 	"\x06remove\x18\a \x01(\fH\x00R\x06remove\x12G\n" +
-	"\rlimit_actions\x18\b \x01(\v2 .grantd.wire.v1.IndexActionLimitH\x00R\flimitActionsB\x06\n" +
-	"\x04kind\"\xc0\x01\n" +
+	"\rlimit_actions\x18\b \x01(\v2 .grantd.wire.v1.IndexActionLimitH\x00R\flimitActions\x12C\n" +
+	"\radd_deny_rule\x18\t \x01(\v2\x1d.grantd.wire.v1.IndexDenyRuleH\x00R\vaddDenyRule\x12C\n" +
+	"\rend_deny_rule\x18\n" +
+	" \x01(\v2\x1d.grantd.wire.v1.IndexDenyRuleH\x00R\vendDenyRuleB\x06\n" +
+	"\x04kind\"\xfa\x01\n" +
+	"\rIndexDenyRule\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
+	"\bresource\x18\x02 \x01(\tR\bresource\x12\x18\n" +
+	"\aactions\x18\x03 \x03(\tR\aactions\x12#\n" +
+	"\rexcept_groups\x18\x04 \x03(\tR\fexceptGroups\x121\n" +
+	"\x15not_before_unix_nanos\x18\x05 \x01(\x10R\x12notBeforeUnixNanos\x121\n" +
+	"\x15expires_at_unix_nanos\x18\x06 \x01(\x10R\x12expiresAtUnixNanos\x12\x14\n" +
+	"\x05index\x18\a \x01(\x04R\x05index\"\xc0\x01\n" +
 	"\x10IndexActionLimit\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12+\n" +
@@ -1243,7 +1380,7 @@ func file_grantd_wire_v1_feed_proto_rawDescGZIP() []byte {
 	return file_grantd_wire_v1_feed_proto_rawDescData
 }
 
-var file_grantd_wire_v1_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_grantd_wire_v1_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_grantd_wire_v1_feed_proto_goTypes = []any{
 	(*FeedRequest)(nil),            // 0: grantd.wire.v1.FeedRequest
 	(*FeedCursor)(nil),             // 1: grantd.wire.v1.FeedCursor
@@ -1252,13 +1389,14 @@ var file_grantd_wire_v1_feed_proto_goTypes = []any{
 	(*FeedUpdate)(nil),             // 4: grantd.wire.v1.FeedUpdate
 	(*Sublease)(nil),               // 5: grantd.wire.v1.Sublease
 	(*IndexChange)(nil),            // 6: grantd.wire.v1.IndexChange
-	(*IndexActionLimit)(nil),       // 7: grantd.wire.v1.IndexActionLimit
-	(*IndexRecord)(nil),            // 8: grantd.wire.v1.IndexRecord
-	(*IndexRevocation)(nil),        // 9: grantd.wire.v1.IndexRevocation
-	(*IndexSubjectRevocation)(nil), // 10: grantd.wire.v1.IndexSubjectRevocation
-	(*IndexSuspension)(nil),        // 11: grantd.wire.v1.IndexSuspension
-	(*IndexRenewal)(nil),           // 12: grantd.wire.v1.IndexRenewal
-	(*IndexActionSet)(nil),         // 13: grantd.wire.v1.IndexActionSet
+	(*IndexDenyRule)(nil),          // 7: grantd.wire.v1.IndexDenyRule
+	(*IndexActionLimit)(nil),       // 8: grantd.wire.v1.IndexActionLimit
+	(*IndexRecord)(nil),            // 9: grantd.wire.v1.IndexRecord
+	(*IndexRevocation)(nil),        // 10: grantd.wire.v1.IndexRevocation
+	(*IndexSubjectRevocation)(nil), // 11: grantd.wire.v1.IndexSubjectRevocation
+	(*IndexSuspension)(nil),        // 12: grantd.wire.v1.IndexSuspension
+	(*IndexRenewal)(nil),           // 13: grantd.wire.v1.IndexRenewal
+	(*IndexActionSet)(nil),         // 14: grantd.wire.v1.IndexActionSet
 }
 var file_grantd_wire_v1_feed_proto_depIdxs = []int32{
 	1,  // 0: grantd.wire.v1.FeedRequest.cursor:type_name -> grantd.wire.v1.FeedCursor
@@ -1266,18 +1404,20 @@ var file_grantd_wire_v1_feed_proto_depIdxs = []int32{
 	1,  // 2: grantd.wire.v1.FeedUpdate.cursor:type_name -> grantd.wire.v1.FeedCursor
 	5,  // 3: grantd.wire.v1.FeedUpdate.sublease:type_name -> grantd.wire.v1.Sublease
 	3,  // 4: grantd.wire.v1.Sublease.anchor:type_name -> grantd.wire.v1.FeedAnchor
-	8,  // 5: grantd.wire.v1.IndexChange.add:type_name -> grantd.wire.v1.IndexRecord
-	9,  // 6: grantd.wire.v1.IndexChange.revoke:type_name -> grantd.wire.v1.IndexRevocation
-	10, // 7: grantd.wire.v1.IndexChange.revoke_subject:type_name -> grantd.wire.v1.IndexSubjectRevocation
-	11, // 8: grantd.wire.v1.IndexChange.set_suspension:type_name -> grantd.wire.v1.IndexSuspension
-	12, // 9: grantd.wire.v1.IndexChange.renew:type_name -> grantd.wire.v1.IndexRenewal
-	13, // 10: grantd.wire.v1.IndexChange.put_action_set:type_name -> grantd.wire.v1.IndexActionSet
-	7,  // 11: grantd.wire.v1.IndexChange.limit_actions:type_name -> grantd.wire.v1.IndexActionLimit
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	9,  // 5: grantd.wire.v1.IndexChange.add:type_name -> grantd.wire.v1.IndexRecord
+	10, // 6: grantd.wire.v1.IndexChange.revoke:type_name -> grantd.wire.v1.IndexRevocation
+	11, // 7: grantd.wire.v1.IndexChange.revoke_subject:type_name -> grantd.wire.v1.IndexSubjectRevocation
+	12, // 8: grantd.wire.v1.IndexChange.set_suspension:type_name -> grantd.wire.v1.IndexSuspension
+	13, // 9: grantd.wire.v1.IndexChange.renew:type_name -> grantd.wire.v1.IndexRenewal
+	14, // 10: grantd.wire.v1.IndexChange.put_action_set:type_name -> grantd.wire.v1.IndexActionSet
+	8,  // 11: grantd.wire.v1.IndexChange.limit_actions:type_name -> grantd.wire.v1.IndexActionLimit
+	7,  // 12: grantd.wire.v1.IndexChange.add_deny_rule:type_name -> grantd.wire.v1.IndexDenyRule
+	7,  // 13: grantd.wire.v1.IndexChange.end_deny_rule:type_name -> grantd.wire.v1.IndexDenyRule
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_grantd_wire_v1_feed_proto_init() }
@@ -1294,6 +1434,8 @@ func file_grantd_wire_v1_feed_proto_init() {
 		(*IndexChange_PutActionSet)(nil),
 		(*IndexChange_Remove)(nil),
 		(*IndexChange_LimitActions)(nil),
+		(*IndexChange_AddDenyRule)(nil),
+		(*IndexChange_EndDenyRule)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1301,7 +1443,7 @@ func file_grantd_wire_v1_feed_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_grantd_wire_v1_feed_proto_rawDesc), len(file_grantd_wire_v1_feed_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -38,6 +38,8 @@ type mutant struct {
 	testPackage string
 	// hasGroups adds the workload on groups to those seeds.
 	hasGroups bool
+	// hasPolicy adds that workload with deny rules and conditions.
+	hasPolicy bool
 	// expectedFailure is a regular expression. A failure for another reason does not count.
 	expectedFailure string
 }
@@ -67,6 +69,7 @@ var mutants = slices.Concat(
 	regressionMutants,
 	availabilityMutants,
 	groupMutants,
+	policyMutants,
 	checkpointMutants,
 	localAnswerMutants,
 	sdkMutants,
@@ -108,7 +111,7 @@ func (m mutant) searchSeeds(t *testing.T, executable string, expected *regexp.Re
 	otherFailureCount := 0
 	for seed := 1; seed <= seedCount; seed++ {
 		output := runSimulator(t, executable, "-test.run=^TestSeeds$", "-seed-count=1",
-			fmt.Sprint("-first-seed=", seed), fmt.Sprint("-groups=", m.hasGroups))
+			fmt.Sprint("-first-seed=", seed), fmt.Sprint("-groups=", m.hasGroups), fmt.Sprint("-policy=", m.hasPolicy))
 		if expected.MatchString(output) {
 			t.Logf("caught by seed %d: %s", seed, expected.FindString(output))
 			return true

@@ -85,6 +85,11 @@ var removals = []removal{
 	{"put-action-set", client.NoGrant, func(ctx context.Context, admin *client.Client, p accessPath) (*pb.WriteResult, error) {
 		return admin.PutActionSet(ctx, &pb.ActionSetRequest{Name: p.actionSet, Actions: []string{"write"}})
 	}},
+	{"put-deny-rule", client.DeniedByRule, func(ctx context.Context, admin *client.Client, p accessPath) (*pb.WriteResult, error) {
+		return admin.PutDenyRule(ctx, &pb.PutDenyRuleRequest{
+			Name: client.NewOperationID(), Resource: p.grant.GetResource(), Actions: []string{"read"}, Ttl: durationpb.New(time.Hour),
+		})
+	}},
 	{"delete-action-set", client.NoGrant, func(ctx context.Context, admin *client.Client, p accessPath) (*pb.WriteResult, error) {
 		return admin.DeleteActionSet(ctx, &pb.DeleteActionSetRequest{Name: p.actionSet})
 	}},

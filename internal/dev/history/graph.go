@@ -21,7 +21,7 @@ func isGraphWrite(write *pb.Write) bool {
 	case *pb.Write_Grant, *pb.Write_Delegate:
 		return strings.HasPrefix(toDelegateRequest(write).GetResource(), GraphPrefix)
 	case *pb.Write_Renew, *pb.Write_AddMember, *pb.Write_RemoveMember, *pb.Write_DeleteGroup,
-		*pb.Write_PutActionSet, *pb.Write_RemoveActions, *pb.Write_DeleteActionSet:
+		*pb.Write_PutActionSet, *pb.Write_RemoveActions, *pb.Write_DeleteActionSet, *pb.Write_PutDenyRule, *pb.Write_DeleteDenyRule:
 		return true
 	default:
 		return isGraphElevation(write)
@@ -79,6 +79,7 @@ type graph struct {
 	// writes are those that succeeded or may have.
 	writes     []*operation
 	elevations graphElevations
+	policy     graphPolicy
 }
 
 // buildGraph creates the links. It must follow indexOperations.
@@ -94,6 +95,7 @@ func (c *checker) buildGraph() {
 		}
 	}
 	g.addElevations()
+	g.addPolicy()
 }
 
 // newLink makes an unknown validity unlimited. Such a link can explain an allow, and never requires one.

@@ -140,7 +140,10 @@ func (g *graph) findFaultAtPosition(check *Check, position releaseProof) *findin
 		if upper.latest < check.Latest || upper.findMatchingGrant(check, upper.isValid, check.mayNameLink) == nil {
 			return newFinding(WrongAllow, fmt.Sprintf("no valid path leads to the named grant at index %d", upper.index), position)
 		}
-		return nil
+		return g.findIgnoredDenyRule(check, position)
+	}
+	if check.Reason == pb.Reason_DENIED_BY_RULE {
+		return g.findFaultInRuleDenial(check, position)
 	}
 	if found := g.findOutrankingPath(check, position); found != nil {
 		return found

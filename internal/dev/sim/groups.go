@@ -22,6 +22,14 @@ func RunWithBundles(seed uint64, trace io.Writer) (Counts, error) {
 	return runWithWorkloads(seed, trace, (*workload).startBundles)
 }
 
+// RunWithPolicy is RunWithGroups with deny rules.
+func RunWithPolicy(seed uint64, trace io.Writer) (Counts, error) {
+	return runWithWorkloads(seed, trace, func(w *workload) {
+		generator := &groupload.PolicyGenerator{Generator: groupload.NewGenerator(w.random, groupMembers, groupMembers)}
+		w.startGraphWorkload(generator, 30*time.Millisecond)
+	})
+}
+
 // groupMembers are subjects of the other workloads, whose revocations and suspensions so end memberships too.
 var groupMembers = subjects[:3]
 

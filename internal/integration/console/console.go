@@ -78,6 +78,7 @@ var pagesByPath = map[string]pageHandler{
 	"group":        showGroup,
 	"entitlements": showEntitlements,
 	"action-sets":  showActionSets,
+	"deny-rules":   showDenyRules,
 	"cluster":      showCluster,
 	"":             func(*page) error { return apierror.New(apierror.NotFound, "the console has no such page") },
 }
@@ -107,6 +108,8 @@ var formsByPath = map[string]formHandler{
 	"entitlements/revoke":   entitlementRevocationForm,
 	"action-sets/create":    actionSetCreationForm,
 	"action-sets/edit":      actionSetUpdateForm,
+	"deny-rules/create":     denyRuleCreationForm,
+	"deny-rules/delete":     denyRuleDeletionForm,
 }
 
 type console struct {

@@ -61,6 +61,7 @@ type page struct {
 
 	permissions pb.PermissionServiceClient
 	groups      pb.GroupServiceClient
+	policy      pb.PolicyServiceClient
 	elevation   pb.ElevationServiceClient
 	audit       pb.AuditServiceClient
 	admin       pb.AdminServiceClient
@@ -76,6 +77,7 @@ func newPage(writer http.ResponseWriter, request *http.Request) *page {
 // connectAPI also authenticates the caller, with a call that needs no quorum.
 func (p *page) connectAPI(connection grpc.ClientConnInterface) (err error) {
 	p.permissions, p.groups = pb.NewPermissionServiceClient(connection), pb.NewGroupServiceClient(connection)
+	p.policy = pb.NewPolicyServiceClient(connection)
 	p.elevation, p.audit = pb.NewElevationServiceClient(connection), pb.NewAuditServiceClient(connection)
 	p.admin, p.requestsByID = pb.NewAdminServiceClient(connection), map[string]*pb.AccessRequest{}
 	p.isDeletedByGroup, p.refusalsByEntitlement = map[string]bool{}, map[string]string{}

@@ -48,6 +48,10 @@ func listTargets(write *pb.Write) []target {
 		return []target{{"action set", r.Name}}
 	case *pb.DeleteActionSetRequest:
 		return []target{{"action set", r.Name}}
+	case *pb.PutDenyRuleRequest:
+		return []target{{"deny rule", r.Name}}
+	case *pb.DeleteDenyRuleRequest:
+		return []target{{"deny rule", r.Name}}
 	case *pb.CreateEntitlementRequest:
 		return []target{{"entitlement", r.Entitlement.GetName()}}
 	case *pb.RevokeEntitlementRequest:
@@ -105,6 +109,8 @@ func getEffect(write *pb.Write) effects {
 	case *pb.Write_Grant, *pb.Write_Delegate, *pb.Write_AddMember, *pb.Write_AddDirectoryMember, *pb.Write_RequestAccess,
 		*pb.Write_ApproveRequest, *pb.Write_ReinstateSubject:
 		return addition
+	case *pb.Write_PutDenyRule:
+		return replacement
 	}
 	if IsRevocation(write) {
 		return removal

@@ -110,6 +110,9 @@ func OmitFields(write *pb.Write) *pb.Write {
 
 // IsRevocation reports whether write only removes authority.
 func IsRevocation(write *pb.Write) bool {
+	if rule := write.GetPutDenyRule(); rule != nil {
+		return rule.CreateOnly && rule.ExpiresAt != nil
+	}
 	kind := GetKind(write)
 	return kind != nil && kind.Class == pb.WriteDeclaration_REVOCATION
 }

@@ -121,6 +121,9 @@ func (h *lostHistory) addEvent(event *pb.AuditEvent) {
 	if isReceipt(event.GetWrite()) {
 		return // It lists what another history has executed.
 	}
+	if h.trackDenyRule(event) {
+		return
+	}
 	h.revocations = appendRevocations(h.revocations, event)
 	if newReversal(event) != nil {
 		h.creationIDs[getOperationID(event)] = true

@@ -254,7 +254,9 @@ func (r *replay) sendBatch(ctx context.Context, writes []*pb.Write) error {
 		switch reason := result.GetError().GetReason(); {
 		case reason == "":
 			r.report.RepeatedCount++
-		case isAbsence(reason):
+		case hasRuleExpired(writes[position], result.GetError()):
+			r.report.AbsentCount++
+		case isAbsence(reason) && writes[position].GetPutDenyRule() == nil: // A rule is still needed if one of its groups is absent.
 			r.report.AbsentCount++
 			if !hasTargetID(writes[position]) {
 				absentKeys = append(absentKeys, newWriteKey(writes[position]))

@@ -3,7 +3,6 @@ package mirror
 import (
 	"time"
 
-	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/protocol/check/freshness"
 	"polaris.example/grantd/internal/protocol/clock"
@@ -73,7 +72,7 @@ func (v *view) lookUpQueries(queries []model.Query, decisions []model.Decision, 
 			causes[position] = CauseExpensive
 		case obstacle != freshness.NoObstacle:
 			causes[position] = CauseUnreleased
-		case decisions[position].Reason == pb.Reason_VALIDITY_UNCERTAIN:
+		case decisions[position].IsUncertain():
 			causes[position] = CauseUncertain
 		default:
 			causes[position] = CauseNone

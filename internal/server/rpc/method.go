@@ -49,6 +49,7 @@ var (
 		&pb.PermissionService_ServiceDesc,
 		&pb.AdminService_ServiceDesc,
 		&pb.GroupService_ServiceDesc,
+		&pb.PolicyService_ServiceDesc,
 		&pb.ElevationService_ServiceDesc,
 		&pb.AuditService_ServiceDesc,
 		&pb.SessionService_ServiceDesc,

@@ -63,6 +63,7 @@ type service struct {
 	pb.UnimplementedPermissionServiceServer
 	pb.UnimplementedAdminServiceServer
 	pb.UnimplementedGroupServiceServer
+	pb.UnimplementedPolicyServiceServer
 	pb.UnimplementedElevationServiceServer
 	pb.UnimplementedAuditServiceServer
 	Options

@@ -56,6 +56,13 @@ var (
 	MigrateDelegations = newVerb("migrate delegations", RoleAdmin).addNodes()
 )
 
+// The rules that restrict grants.
+var (
+	PutDenyRule    = newVerb("put a deny rule", RoleAdmin)
+	DeleteDenyRule = newVerb("delete a deny rule", RoleAdmin)
+	ListDenyRules  = newVerb("list deny rules", RoleAuditor, RoleChecker, RoleIssuer)
+)
+
 // Groups and people.
 var (
 	CreateGroup          = newVerb("create a group", RoleAdmin, RoleProvisioner)

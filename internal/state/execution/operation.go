@@ -29,3 +29,9 @@ type ResultDescriber interface {
 type ProposalValidator interface {
 	ValidateProposal() *apierror.Error
 }
+
+// Restriction is an operation of the class TIMED, some of whose requests only remove access.
+type Restriction interface {
+	// NeedsNoClock reports whether the write is one of those in the present state, so that it may run during a clock outage.
+	NeedsNoClock(e *Context) bool
+}

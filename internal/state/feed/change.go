@@ -11,6 +11,8 @@ import (
 	"errors"
 	"fmt"
 
+	"google.golang.org/protobuf/proto"
+
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/state/index"
 	"polaris.example/grantd/internal/wire"
@@ -34,12 +36,14 @@ func ApplyChange(target *index.Index, encoded []byte) error {
 		return fmt.Errorf("decode a change: %w", err)
 	}
 	// An unknown field of a record could restrict the grant, so ignoring it could give a wrong allow.
-	if change.Kind == nil || len(change.GetAdd().ProtoReflect().GetUnknown()) > 0 {
+	if change.Kind == nil || hasUnknownField(change.GetAdd()) || hasUnknownField(change.GetAddDenyRule()) {
 		return ErrUnknownChange
 	}
 	applyDecoded(target, &change)
 	return nil
 }
+
+func hasUnknownField(message proto.Message) bool { return len(message.ProtoReflect().GetUnknown()) > 0 }
 
 func applyDecoded(target *index.Index, change *wire.IndexChange) {
 	switch kind := change.Kind.(type) {
@@ -58,6 +62,10 @@ func applyDecoded(target *index.Index, change *wire.IndexChange) {
 	case *wire.IndexChange_PutActionSet:
 		set := kind.PutActionSet
 		target.PutActionSet(model.ActionSet{Name: set.Name, Actions: set.Actions, AddedSequences: set.AddedSequences, ChangedIndex: set.Index})
+	case *wire.IndexChange_AddDenyRule:
+		target.AddDenyRule(decodeDenyRule(kind.AddDenyRule))
+	case *wire.IndexChange_EndDenyRule:
+		target.EndDenyRule(decodeDenyRule(kind.EndDenyRule))
 	case *wire.IndexChange_LimitActions:
 		encoded := kind.LimitActions
 		limit := model.ActionLimit{

@@ -25,13 +25,14 @@ type ContinuousAccess struct {
 // continues the access if it begins no later than the previous one ends. The snapshot's interval has no effect.
 func (s *Snapshot) FindContinuousAccess(query model.Query, start model.Time) ContinuousAccess {
 	r := &s.reader
-	defer func(present model.Interval) { r.interval, r.isFuture = present, false }(r.interval)
+	defer func(present model.Interval) { r.interval, r.isFuture, r.recordsMemberships = present, false, false }(r.interval)
 	var access ContinuousAccess
 	// extendAccess looks for one grant and path that are valid from earliest through latest.
 	extendAccess := func(earliest, latest model.Time) pb.Reason {
 		var path []model.ID
 		var decision model.Decision
 		r.interval, r.isFuture = model.Interval{Earliest: earliest, Latest: latest}, earliest > start
+		r.recordsMemberships, r.requiredMemberships = true, r.requiredMemberships[:0]
 		r.decideQuery(&query, &path, &decision)
 		s.changedIndex = max(s.changedIndex, decision.ChangedIndex)
 		if decision.Reason == pb.Reason_ALLOWED {
@@ -39,6 +40,7 @@ func (s *Snapshot) FindContinuousAccess(query model.Query, start model.Time) Con
 				access.Records = access.Records[:0]
 			}
 			access.ExpiresAt, access.Records = decision.ExpiresAt, append(append(access.Records, decision.GrantID), path...)
+			access.Records = append(access.Records, r.requiredMemberships...)
 		}
 		return decision.Reason
 	}

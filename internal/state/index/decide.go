@@ -17,7 +17,7 @@ const batchWidth = model.QueryGroupSize
 // that of the first group found. Otherwise the newest matching grant answers REVOKED
 // if it is revoked or suspended, and EXPIRED if not. A group's best grant answers as the
 // worst link of its best path. A grant or a membership stops matching once at.Floor
-// is RetryWindow past its expiry.
+// is RetryWindow past its expiry. A deny rule then turns ALLOWED into DENIED_BY_RULE.
 func (x *Index) Decide(query model.Query, at model.Horizon, interval model.Interval) (decision model.Decision) {
 	defer x.leaveEpoch(x.enterEpoch())
 	r := newReader(x, at, interval)
@@ -29,16 +29,22 @@ func (x *Index) Decide(query model.Query, at model.Horizon, interval model.Inter
 func (r *reader) decideQuery(query *model.Query, path *[]model.ID, decision *model.Decision) {
 	var p probe
 	p.Query = *query
-	r.startProbe(&p)
+	r.decideByGrants(&p, path, decision)
+	r.applyDenyRules(&p, decision)
+}
+
+// decideByGrants is decideQuery without the deny rules.
+func (r *reader) decideByGrants(p *probe, path *[]model.ID, decision *model.Decision) {
+	r.startProbe(p)
 	r.index.chains.prefetchBucket(r.prefetches, p.hashLikelyChain())
 	if r.index.hasGroupGrants.Load() {
-		r.decideWithGroups(&p, path, decision)
+		r.decideWithGroups(p, path, decision)
 		return
 	}
-	r.prefetchLikelyBlocks(&p)
-	r.findSubject(&p)
-	r.collectKeys(&p)
-	r.decideDirectly(&p, decision)
+	r.prefetchLikelyBlocks(p)
+	r.findSubject(p)
+	r.collectKeys(p)
+	r.decideDirectly(p, decision)
 }
 
 func (r *reader) prefetchLikelyBlocks(p *probe) {
@@ -126,6 +132,9 @@ func (r *reader) decideQueries(queries []model.Query, decisions []model.Decision
 	if len(undecided) > 0 {
 		r.decideBatchByGroups(space, probes, undecided, decisions)
 	}
+	for position := range probes {
+		r.applyDenyRules(&probes[position], &decisions[position])
+	}
 }
 
 // decideBatchByGroups continues decideQueries for the probes at positions.
@@ -190,7 +199,7 @@ func (r *reader) describeGrant(found candidate, p *probe, decision *model.Decisi
 func (r *reader) describeCandidate(found candidate, decision *model.Decision) {
 	grant := r.arena.getLink(found.link).getGrant()
 	expiresAt, renewedIndex, _ := r.getExpiry(grant)
-	decision.GrantID, decision.NotBefore, decision.ExpiresAt = grant.getID(), grant.notBefore, expiresAt
+	*decision = model.Decision{GrantID: grant.getID(), NotBefore: grant.notBefore, ExpiresAt: expiresAt}
 	decision.ChangedIndex = max(grant.getCreatedIndex(), renewedIndex, r.suspension.changedIndex)
 	switch {
 	case found.rank == rankAllowed:

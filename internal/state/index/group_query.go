@@ -95,12 +95,17 @@ func (r *reader) findLastEndingPath(member, target reference, minRank rank) (mod
 
 // findPath returns what the best path from member to target answers, if it has at least minRank, and its memberships, last first.
 func (r *reader) findPath(member, target reference, minRank rank) (decision model.Decision, memberships []model.ID) {
+	return r.searchPath(member, target, minRank, true)
+}
+
+// searchPath is findPath, except that it returns no memberships and does not allocate unless recordsPath is set.
+func (r *reader) searchPath(member, target reference, minRank rank, recordsPath bool) (model.Decision, []model.ID) {
 	if member == 0 || target == 0 {
 		return model.Decision{Reason: pb.Reason_NO_GRANT}, nil
 	}
 	space := acquireWorkspace()
 	defer space.releaseWorkspace()
-	search := groupSearch{reader: r, space: space, subject: member, target: target, lowestRank: minRank, recordsPath: true}
+	search := groupSearch{reader: r, space: space, subject: member, target: target, lowestRank: minRank, recordsPath: recordsPath}
 	search.candidates.addGroup(r.index, target)
 	switch search.findBestPath() {
 	case rankNone:

@@ -288,8 +288,7 @@ func (s *groupSearch) addMembership(membership *model.Decision) {
 		return
 	}
 	d := &s.decision
-	d.NotBefore, d.ExpiresAt = max(d.NotBefore, membership.NotBefore), min(d.ExpiresAt, membership.ExpiresAt)
-	d.ChangedIndex = max(d.ChangedIndex, membership.ChangedIndex)
+	narrowDecision(d, membership)
 	if model.CompareReasons(membership.Reason, d.Reason) > 0 {
 		d.Reason = membership.Reason
 	}

@@ -20,6 +20,7 @@ const (
 	nameBytes       = int(unsafe.Sizeof(name{}))
 	trieNodeBytes   = int(unsafe.Sizeof(trieNode{}))
 	renewalBytes    = int(unsafe.Sizeof(renewal{}))
+	denyRuleBytes   = int(unsafe.Sizeof(storedDenyRule{}))
 	nodeBytes       = int(unsafe.Sizeof(treeNode{}))
 	scanResultWords = unsafe.Sizeof(scanResult{}) / wordBytes
 	scanCacheBytes  = int(unsafe.Sizeof(scanCache{}))
@@ -48,6 +49,10 @@ func (a *arena) getGroup(name reference) *groupNode {
 
 func (a *arena) getActionSet(name reference) *actionSet {
 	return (*actionSet)(a.GetAddress(name - actionSetWords))
+}
+
+func (a *arena) getDenyRule(ref reference) *storedDenyRule {
+	return (*storedDenyRule)(a.GetAddress(ref))
 }
 
 // getRenewal decodes a negative storedGrant.expiry.

@@ -115,6 +115,7 @@ func (x *Index) Reclaim(floor model.Time, budget int) {
 	x.versions.advanceFloor(floor, x.actionSetIndex.Load())
 	x.versions.discardRenewals(&x.grants, budget)
 	x.discardActionChanges(budget)
+	x.discardDenyRules(budget)
 	filterWriter{x}.propagateAncestors(propagationStepsPerReclaim)
 	x.heldNames = releaseLast(x.heldNames, budget, x.releaseName)
 	x.droppedGrants = releaseLast(x.droppedGrants, budget, x.releaseGrant)

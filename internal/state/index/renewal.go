@@ -89,7 +89,7 @@ func (r *Reader) MayBeRenewed(
 	var widened [1]model.Decision
 	at.Floor, interval.Earliest = min(at.Floor, maxFinalExpiry), maxFinalExpiry
 	overBudgetCount := r.DecideWithinBudget([]model.Query{query}, at, interval, widened[:], budget)
-	return overBudgetCount > 0 || widened[0].Reason == pb.Reason_VALIDITY_UNCERTAIN
+	return overBudgetCount > 0 || widened[0].Reason == pb.Reason_VALIDITY_UNCERTAIN || widened[0].IsExemptionUncertain
 }
 
 // MayBeRenewed is Reader.MayBeRenewed for a decision of s.
@@ -108,6 +108,8 @@ type versionWindow struct {
 	// sampledIndex was applied by sampledFloor, and is the next oldestIndex.
 	sampledIndex uint64
 	sampledFloor model.Time
+	// policyIndex is the last log index that ended a version of a deny rule.
+	policyIndex uint64
 	// These have the changes whose previous version is still stored, in log order.
 	renewals      []queuedRenewal
 	actionChanges []queuedActionChange
@@ -122,7 +124,7 @@ func (w *versionWindow) advanceFloor(floor model.Time, actionSetIndex uint64) {
 	if floor < w.sampledFloor.Add(versionRetention) {
 		return
 	}
-	w.oldestIndex, w.sampledIndex, w.sampledFloor = w.sampledIndex, max(w.sampledIndex, actionSetIndex), floor
+	w.oldestIndex, w.sampledIndex, w.sampledFloor = w.sampledIndex, max(w.sampledIndex, actionSetIndex, w.policyIndex), floor
 	if count := len(w.renewals); count > 0 {
 		w.sampledIndex = max(w.sampledIndex, w.renewals[count-1].index)
 	}

@@ -37,10 +37,16 @@ type reader struct {
 	prefetches *allocator.PrefetchQueue
 	// isFuture is set if interval is in the future. The reader then stores nothing in the caches, which serve the present.
 	isFuture bool
+	// With recordsMemberships, requiredMemberships collects the memberships that allows depend on, apart from the paths to their grants.
+	recordsMemberships  bool
+	requiredMemberships []model.ID
 }
 
 func newReader(x *Index, at model.Horizon, interval model.Interval) reader {
-	return reader{x, &x.arena, at, interval, x.findSuspension(at.Index), false, unlimitedMeter, firstDescentSteps, nil, false}
+	return reader{
+		index: x, arena: &x.arena, horizon: at, interval: interval, suspension: x.findSuspension(at.Index),
+		meter: unlimitedMeter, firstDescentSteps: firstDescentSteps,
+	}
 }
 
 func (r *reader) findName(text string) reference {

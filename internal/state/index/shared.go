@@ -62,6 +62,7 @@ type contentHeader struct {
 	unpropagatedDescendants descendantFilter
 	tableHeaders            [tableCount]tableHeader
 	patternHeader           patternHeader
+	denyRules               denyRuleHeader
 }
 
 // NewShared returns an empty index in zeroed memory, which other processes can pass to OpenReader.

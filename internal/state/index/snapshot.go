@@ -30,7 +30,7 @@ func (s *Snapshot) Close() { s.reader.index.leaveEpoch(s.readerCount) }
 // GetChangedIndex returns the latest index that any result so far depends on.
 func (s *Snapshot) GetChangedIndex() uint64 { return s.changedIndex }
 
-// IsOutdated reports whether a result needed a version of an action set that is no longer stored.
+// IsOutdated reports whether a result needed a version of an action set or a deny rule that is no longer stored.
 func (s *Snapshot) IsOutdated() bool { return s.reader.lacksVersion }
 
 // Link is a membership on a path.
@@ -91,6 +91,14 @@ func (s *Snapshot) FindAccess(query model.Query) Access {
 	return s.newAccess(decision, path)
 }
 
+// FindGrantedAccess is FindAccess without the deny rules.
+func (s *Snapshot) FindGrantedAccess(query model.Query) Access {
+	var path []model.ID
+	var decision model.Decision
+	s.reader.decideByGrants(&probe{Query: query}, &path, &decision)
+	return s.newAccess(decision, path)
+}
+
 // maxContinuationSteps bounds the work of FindContinuousExpiry.
 const maxContinuationSteps = 4 * StepsPerSlice
 
@@ -115,7 +123,7 @@ func (s *Snapshot) FindContinuousExpiry(query model.Query, expiresAt model.Time)
 	return expiresAt
 }
 
-// FindPatternAccess is FindAccess among the grants with exactly this pattern.
+// FindPatternAccess is FindGrantedAccess among the grants with exactly this pattern.
 func (s *Snapshot) FindPatternAccess(subject, action string, pattern model.Pattern) Access {
 	r := &s.reader
 	root, _ := pattern.SplitRoot()

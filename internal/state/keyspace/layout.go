@@ -17,6 +17,8 @@ import (
 //	G name                             pb.Group
 //	H name                             wire.StoredGroupRoot
 //	K shard(1)                         wire.StoredDependencies
+//	N                                  pb.DenyRule: only changed_index, that of the last end of a version of a deny rule
+//	N name                             pb.DenyRule
 //	Q subject                          wire.StoredQuota
 //	R due second(8) ID                 wire.StoredPurgeFrame: a revocation to purge
 //	T token ID(48) subject             empty: a bearer token that subject has revoked
@@ -62,6 +64,7 @@ const (
 	PrefixGroup              = 'G'
 	PrefixGroupRoot          = 'H'
 	PrefixDependencies       = 'K'
+	PrefixDenyRule           = 'N'
 	PrefixQuota              = 'Q'
 	PrefixPurge              = 'R'
 	PrefixRevokedToken       = 'T'

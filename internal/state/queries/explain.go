@@ -85,11 +85,16 @@ func (r *Reader) ExplainCheck(caller *wire.Caller, request *pb.CheckRequest, int
 	r.awaitsFinalExpiry = r.awaitsFinalExpiry || e.snapshot.MayBeRenewed(query, &decision, getMaxFinalExpiry(r))
 	candidates, isTruncated := e.findCandidates(decision.GrantID)
 	response := &pb.ExplainResponse{Truncated: isTruncated}
+	rules, rulesStartAt := e.explainDenyRules()
 	for _, c := range candidates {
-		response.Candidates = append(response.Candidates, e.explainCandidate(c))
+		response.Candidates = append(response.Candidates, restrictCandidate(e.explainCandidate(c), rules, rulesStartAt))
+	}
+	// A subject without a grant on the path learns nothing of its rules.
+	if len(candidates) > 0 || r.summary.Access.IsAuthorized(caller, access.ListDenyRules, access.Cluster) {
+		response.DenyRules = rules
 	}
 	if decision.Reason == pb.Reason_ALLOWED {
-		expiresAt := findLatestExpiry(decision, candidates)
+		expiresAt := min(findLatestExpiry(decision, candidates), rulesStartAt)
 		if continuesUntil := e.snapshot.FindContinuousExpiry(query, expiresAt); continuesUntil > expiresAt {
 			response.ContinuesUntil = continuesUntil.ToProto()
 		}

@@ -47,6 +47,7 @@ func listSubjects(
 	}
 	defer p.closeSnapshots()
 	p.allGrants = newAllGrantsLookup(r, request.AllGrants)
+	p.setScope(r, model.Pattern{Text: query.Resource})
 	patterns, refusal := listCoveringPatterns(p.first, "resource", query.Resource)
 	if refusal != nil {
 		return nil, r.finishQuery(0, refusal)
@@ -80,7 +81,7 @@ func (p *lookupPage) addGrantSubjects(id model.ID, query model.Query, subjectPre
 	if id == entity.ParseOptionalID(p.token.GrantKey) {
 		start = p.token.MemberPosition
 	}
-	findAccess := func(s *index.Snapshot) index.Access { return s.FindAccess(query) }
+	findAccess := func(s *index.Snapshot) index.Access { return s.FindGrantedAccess(query) }
 	if p.allGrants != nil {
 		query.Action = p.selectGrant(id, query.Action)
 		findAccess = func(s *index.Snapshot) index.Access { return p.allGrants.findAccess(s, query.Subject, query.Action) }
@@ -139,6 +140,7 @@ func listResources(
 	}
 	defer p.closeSnapshots()
 	p.allGrants = newAllGrantsLookup(r, request.AllGrants)
+	p.setScope(r, model.NewPattern(within))
 	p.addResources(r.view.Listings, subject, action, model.NewPattern(within))
 	nextToken, err := p.finishPage(r)
 	if err != nil {
@@ -229,11 +231,19 @@ func listActions(
 	}) {
 		refusal = apierror.New(apierror.LimitExceeded, "both the subject and the resource have more than %d grants", tables.MaxExaminedGrants)
 	}
+	maps.DeleteFunc(isAllowed, func(_ string, value bool) bool { return !value })
+	path := model.Pattern{Text: query.Resource}
+	remaining := selectDenyRules(r, e.snapshot, path).restrictAccess(query.Subject, slices.Sorted(maps.Keys(isAllowed)), path)
 	if err := r.finishQuery(e.snapshot.GetChangedIndex(), refusal); err != nil {
 		return nil, err
 	}
-	maps.DeleteFunc(isAllowed, func(_ string, value bool) bool { return !value })
-	response := &pb.ListActionsResponse{Actions: slices.Sorted(maps.Keys(isAllowed)), Index: r.GetChangedIndex()}
+	response := &pb.ListActionsResponse{Actions: remaining.actions, Index: r.GetChangedIndex()}
+	if slices.Contains(remaining.actions, model.AllActions) {
+		for _, exclusion := range remaining.exclusions {
+			response.DeniedActions = append(response.DeniedActions, exclusion.Actions...)
+		}
+		response.DeniedActions = model.CanonicalizeActions(response.DeniedActions)
+	}
 	if len(response.Actions) > pageSize {
 		response.Actions, response.NextPageToken = response.Actions[:pageSize], response.Actions[pageSize-1]
 	}

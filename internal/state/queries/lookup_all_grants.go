@@ -16,6 +16,8 @@ type allGrantsLookup struct {
 	// grant is the one that the lookup is at, and actions are its present ones.
 	grant   entity.Grant
 	actions []string
+	// hasRequestedAction is false if the lookup is for any action.
+	hasRequestedAction bool
 }
 
 // newAllGrantsLookup returns nil unless isRequested.
@@ -46,7 +48,7 @@ func listTokenFields(listsAllGrants bool, fields ...string) []string {
 // that it has both now and at the first page. It returns "" for a membership, and for a grant without such an action.
 func (p *lookupPage) selectGrant(id model.ID, requested string) string {
 	l := p.allGrants
-	l.actions = nil
+	l.actions, l.hasRequestedAction = nil, requested != ""
 	g, exists := l.reader.view.Grants.FindGrant(id)
 	if !exists {
 		return ""
@@ -83,7 +85,6 @@ func (l *allGrantsLookup) findAccess(s *index.Snapshot, subject, action string) 
 
 // describeAccess sets the fields of result that only all_grants has.
 func (p *lookupPage) describeAccess(result *pb.Access) {
-	result.Actions = p.allGrants.actions
 	if g := p.allGrants.grant; len(g.ParentKey) > 0 {
 		described := g.ToProto(0)
 		result.ParentGrantId, result.RequestId = described.ParentGrantId, described.RequestId

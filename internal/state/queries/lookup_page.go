@@ -23,6 +23,8 @@ const (
 	lookupTokenLifetime = 30 * time.Minute
 	// maxLookupSteps bounds the grants, memberships and listing buckets that one page examines.
 	maxLookupSteps = 2500
+	// denyRulesPerStep rules are compared with a result in the time of one such step.
+	denyRulesPerStep = 64
 )
 
 // lookupPage collects one page of a lookup.
@@ -38,6 +40,10 @@ type lookupPage struct {
 	buckets []keyspace.Bucket
 	// allGrants is nil unless the request has all_grants.
 	allGrants *allGrantsLookup
+	// scope is the path or the pattern that the request asks about.
+	scope model.Pattern
+	// denyRules are those of current. They filter the results, and have no part in the choice of a path.
+	denyRules denyRuleSet
 
 	results                                          []*pb.Access
 	remainingResults, remainingSteps, remainingBytes int
@@ -123,16 +129,39 @@ func (p *lookupPage) addIfChosen(subject, action string, findAccess func(*index.
 		return
 	}
 	_, pattern, _ := p.current.FindValidGrant(found.GrantID, action)
+	remaining := p.applyDenyRules(subject, action, pattern)
+	if len(remaining.actions) == 0 {
+		return
+	}
 	result := &pb.Access{
 		Subject: subject, Resource: pattern.Text, HasWildcards: pattern.HasWildcards,
-		GrantId: found.GrantID.String(), Path: convertPath(found.Path), ExpiresAt: found.ExpiresAt.ToProto(),
+		GrantId: found.GrantID.String(), Path: convertPath(found.Path), ExpiresAt: min(found.ExpiresAt, remaining.expiresAt).ToProto(),
+		Exclusions: remaining.exclusions,
 	}
 	if p.allGrants != nil {
+		result.Actions = remaining.actions
 		p.describeAccess(result)
 	}
 	p.results = append(p.results, result)
 	p.remainingResults--
 	p.remainingBytes -= result.SizeVT()
+}
+
+func (p *lookupPage) setScope(r *Reader, scope model.Pattern) {
+	p.scope, p.denyRules = scope, selectDenyRules(r, p.current, scope)
+}
+
+// applyDenyRules returns what remains of a grant with pattern within the scope. It has no actions if the requested one is denied.
+func (p *lookupPage) applyDenyRules(subject, action string, pattern model.Pattern) restrictedAccess {
+	if pattern.Covers(p.scope) {
+		pattern = p.scope
+	}
+	p.remainingSteps -= len(p.denyRules) / denyRulesPerStep
+	remaining := p.denyRules.restrictAccess(subject, []string{action}, pattern)
+	if p.allGrants == nil || p.allGrants.hasRequestedAction && len(remaining.actions) == 0 {
+		return remaining
+	}
+	return p.denyRules.restrictAccess(subject, p.allGrants.actions, pattern)
 }
 
 func convertPath(path []index.Link) (links []*pb.PathLink) {

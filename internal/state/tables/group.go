@@ -92,4 +92,7 @@ type GroupWriter struct {
 // PutGroup creates or replaces a group.
 func (w GroupWriter) PutGroup(group *pb.Group) {
 	w.transaction.putValue(newGroupKey(group.Name), group)
+	if group.DeletedIndex != 0 {
+		w.transaction.DenyRules.removeExceptGroup(group.Name)
+	}
 }

@@ -43,6 +43,8 @@ type indexWriter interface {
 	RevokeSubject(subject string, index uint64, through model.ID)
 	SetSuspension(through model.ID, changedIndex uint64)
 	PutActionSet(set model.ActionSet)
+	AddDenyRule(rule model.DenyRule)
+	EndDenyRule(rule model.DenyRule)
 }
 
 // loadGlobalState writes all of the check index but the grants, which must precede it.
@@ -58,6 +60,7 @@ func (l loader) loadGlobalState(target indexWriter) {
 		target.PutActionSet(set)
 		return true
 	})
+	l.indexDenyRules(target)
 	l.Summary.dataLoss.publishSuspension(target)
 }
 

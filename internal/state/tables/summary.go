@@ -38,6 +38,7 @@ type Summary struct {
 	dataLoss     dataLoss
 	closedIDs    []*wire.StoredClosedIDs
 	entitlements entitlementSet
+	denyRules    []*pb.DenyRule
 	audit        auditlog.Chain
 	purge        purgeProgress
 	buckets      bucketSet
@@ -116,6 +117,7 @@ func (l loader) loadSummary() *Summary {
 		GrantsSuspended:    progress.SuspendedBeforeIndex != 0,
 		AccessChangedIndex: progress.AccessChangedIndex,
 		entitlements:       l.loadEntitlements(),
+		denyRules:          l.loadDenyRules(),
 		audit:              auditlog.DecodeChain(progress.Audit),
 		purge:              decodePurgeProgress(progress.Purge),
 		buckets:            l.Listings.ListBuckets(0),

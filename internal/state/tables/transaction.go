@@ -27,6 +27,7 @@ type Transaction struct {
 	Imports      ImportWriter
 	Groups       GroupWriter
 	ActionSets   ActionSetWriter
+	DenyRules    DenyRuleWriter
 	Entitlements EntitlementWriter
 	Requests     RequestWriter
 	Quotas       QuotaWriter
@@ -46,7 +47,7 @@ type Transaction struct {
 	// writerStepCount is the last result of index.GetWriterStepCount.
 	writerStepCount int
 	// Each is true once that part of summary is a copy that may be modified.
-	ownsAccess, ownsEntitlements bool
+	ownsAccess, ownsEntitlements, ownsDenyRules bool
 	// lacksClock is true if the current entry has no decision interval.
 	lacksClock bool
 }
@@ -85,6 +86,7 @@ func (t *Transaction) attachWriters() {
 	t.Imports = ImportWriter{t}
 	t.Groups = GroupWriter{t.View.Groups, t}
 	t.ActionSets = ActionSetWriter{t.View.ActionSets, t}
+	t.DenyRules = DenyRuleWriter{t}
 	t.Entitlements = EntitlementWriter{t}
 	t.Requests = RequestWriter{t.View.Requests, t}
 	t.Quotas = QuotaWriter{t.View.Quotas, t}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"net/http"
+	"slices"
 	"strings"
 
 	pb "polaris.example/grantd/api/grantdv1"
@@ -36,6 +37,9 @@ type searchResponse struct {
 	Context struct {
 		Patterns   []string `json:"patterns,omitzero"`
 		AllActions bool     `json:"all_actions,omitzero"`
+		// These are what deny rules exclude from Patterns and from AllActions.
+		DeniedPatterns []string `json:"denied_patterns,omitzero"`
+		DeniedActions  []string `json:"denied_actions,omitzero"`
 	} `json:"context,omitzero"`
 	Results []any `json:"results"`
 }
@@ -114,12 +118,22 @@ func (s *search) findResources(ctx context.Context) error {
 		segment := segments[min(idPosition, len(segments)-1)]
 		if segment == model.AllResources || segment == model.AnySegment && found.GetHasWildcards() {
 			s.response.Context.Patterns = append(s.response.Context.Patterns, found.GetResource())
-		} else if id, isName := mapping.UnescapeSegment(segment); isName && !isListed[id] {
+			for _, exclusion := range found.GetExclusions() {
+				s.response.Context.DeniedPatterns = append(s.response.Context.DeniedPatterns, exclusion.GetResource())
+			}
+		} else if id, isName := mapping.UnescapeSegment(segment); isName && !isListed[id] && !isExcluded(found, prefix+segment) {
 			isListed[id], s.response.Results = true, append(s.response.Results, entity{s.request.Resource.Type, id})
 		}
 	}
 	s.response.Page.NextToken = page.GetNextPageToken()
 	return err
+}
+
+// isExcluded reports whether a deny rule overrides found on path.
+func isExcluded(found *pb.Access, path string) bool {
+	return slices.ContainsFunc(found.GetExclusions(), func(exclusion *pb.Exclusion) bool {
+		return model.NewPattern(exclusion.GetResource()).Covers(model.Pattern{Text: path})
+	})
 }
 
 func (s *search) findActions(ctx context.Context) error {
@@ -129,6 +143,7 @@ func (s *search) findActions(ctx context.Context) error {
 	page, err := s.permissions.ListActions(ctx, &pb.ListActionsRequest{
 		Subject: s.mapped.subject.value, Resource: s.mapped.resource.value, PageSize: s.request.Page.Limit, PageToken: s.request.Page.Token,
 	})
+	s.response.Context.DeniedActions = page.GetDeniedActions()
 	for _, name := range page.GetActions() {
 		if name == model.AllActions {
 			s.response.Context.AllActions = true

@@ -104,7 +104,7 @@ func (h handler) serveReview(writer http.ResponseWriter, request *http.Request) 
 	if collection, isSelected := review.Spec.findSelectedCollection(
 		cluster,
 	); isSelected && err == nil &&
-		check.Decision.Reason != pb.Reason_ALLOWED {
+		check.Decision.Reason != pb.Reason_ALLOWED && check.Decision.Reason != pb.Reason_DENIED_BY_RULE {
 		query.Resource = collection
 		if whole, wholeError := adapter.DecideQuery(
 			request.Context(),

@@ -16,6 +16,7 @@ import (
 	"polaris.example/grantd/internal/state/removals"
 	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/state/validation"
+	"polaris.example/grantd/internal/state/writes/denyrules"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -129,7 +130,12 @@ func (o putActionSetOperation) ExecuteWrite(e *execution.Context) *apierror.Erro
 	if refusal := o.checkPrecondition(current); refusal != nil && e.HasRule(migration.ActionSetsHavePreconditions) {
 		return refusal
 	}
+	changedRules, refusal := denyrules.AddSetActions(e, o.Name, o.Actions)
+	if refusal != nil {
+		return refusal
+	}
 	storeActionSet(e, o.Name, &wire.StoredActionSet{Actions: entity.SortDistinct(o.Actions)})
+	e.Change.DenyRules = changedRules
 	return nil
 }
 

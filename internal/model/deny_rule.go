@@ -1,0 +1,15 @@
+package model
+
+// DenyRule is one version of a rule that overrides grants.
+type DenyRule struct {
+	Name     string
+	Resource string
+	// Actions is sorted, and may have AllActions.
+	Actions []string
+	// ExceptGroups has the groups to whose members the rule does not apply.
+	ExceptGroups []string
+	// The rule denies if [NotBefore, ExpiresAt) overlaps the decision interval. NotBefore is 0 for a rule that applies at once.
+	NotBefore, ExpiresAt Time
+	// ChangedIndex is the log index that wrote this version.
+	ChangedIndex uint64
+}

@@ -1,0 +1,12 @@
+package service
+
+import (
+	"context"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/state/queries"
+)
+
+func (s *service) ListDenyRules(ctx context.Context, request *pb.ListDenyRulesRequest) (*pb.ListDenyRulesResponse, error) {
+	return runQuery(ctx, s, (*queries.Reader).ListDenyRules, request)
+}

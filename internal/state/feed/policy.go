@@ -1,0 +1,32 @@
+package feed
+
+import (
+	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/wire"
+)
+
+// AddDenyRule records index.Index.AddDenyRule.
+func (r *Recorder) AddDenyRule(rule model.DenyRule) {
+	kind := &wire.IndexChange_AddDenyRule{AddDenyRule: encodeDenyRule(rule)}
+	r.recordChange(model.NewPattern(rule.Resource), &wire.IndexChange{Kind: kind})
+}
+
+// EndDenyRule records index.Index.EndDenyRule. rule.Resource is that of the ended version, or empty for all scopes.
+func (r *Recorder) EndDenyRule(rule model.DenyRule) {
+	kind := &wire.IndexChange_EndDenyRule{EndDenyRule: encodeDenyRule(rule)}
+	r.recordChange(model.NewPattern(rule.Resource), &wire.IndexChange{Kind: kind})
+}
+
+func encodeDenyRule(rule model.DenyRule) *wire.IndexDenyRule {
+	return &wire.IndexDenyRule{
+		Name: rule.Name, Resource: rule.Resource, Actions: rule.Actions, ExceptGroups: rule.ExceptGroups,
+		NotBeforeUnixNanos: int64(rule.NotBefore), ExpiresAtUnixNanos: int64(rule.ExpiresAt), Index: rule.ChangedIndex,
+	}
+}
+
+func decodeDenyRule(encoded *wire.IndexDenyRule) model.DenyRule {
+	return model.DenyRule{
+		Name: encoded.Name, Resource: encoded.Resource, Actions: encoded.Actions, ExceptGroups: encoded.ExceptGroups,
+		NotBefore: model.Time(encoded.NotBeforeUnixNanos), ExpiresAt: model.Time(encoded.ExpiresAtUnixNanos), ChangedIndex: encoded.Index,
+	}
+}

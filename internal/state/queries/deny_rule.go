@@ -1,0 +1,134 @@
+package queries
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/state/access"
+	"polaris.example/grantd/internal/state/entity"
+	"polaris.example/grantd/internal/state/index"
+	"polaris.example/grantd/internal/wire"
+)
+
+// ListDenyRules returns one page of the deny rules that have not expired, sorted by name.
+func (r *Reader) ListDenyRules(caller *wire.Caller, request *pb.ListDenyRulesRequest) (*pb.ListDenyRulesResponse, error) {
+	result, refusal := newPage[*pb.DenyRule](request.GetPageSize())
+	if refusal = cmp.Or(refusal, r.summary.Access.Authorize(caller, access.ListDenyRules, access.Cluster)); refusal != nil {
+		return nil, r.finishQuery(0, refusal)
+	}
+	for _, rule := range r.summary.ListDenyRules() {
+		isSelected := rule.Name > request.GetPageToken() && rule.Name == cmp.Or(request.GetName(), rule.Name)
+		if isSelected && !result.addCandidate(rule, rule.Name, !r.summary.HasDenyRuleExpired(rule)) {
+			break
+		}
+	}
+	return &pb.ListDenyRulesResponse{DenyRules: result.items, NextPageToken: result.nextToken}, r.finishQuery(r.summary.Index, nil)
+}
+
+// denyRule is a rule's definition together with its form in the check index.
+type denyRule struct {
+	*pb.DenyRule
+	indexed index.SelectedDenyRule
+}
+
+// denyRuleSet is the rules that can concern the results of one query.
+type denyRuleSet []denyRule
+
+// selectDenyRules returns the rules that have a path in common with pattern. snapshot must be at the horizon of r.
+func selectDenyRules(r *Reader, snapshot *index.Snapshot, pattern model.Pattern) (rules denyRuleSet) {
+	for _, indexed := range snapshot.SelectDenyRules(pattern) {
+		if definition := r.summary.FindDenyRule(indexed.Name); definition != nil {
+			rules = append(rules, denyRule{definition, indexed})
+		}
+	}
+	return rules
+}
+
+// intersectActions returns the rule's actions among granted, which may have model.AllActions.
+func (d denyRule) intersectActions(granted []string) []string {
+	if slices.Contains(granted, model.AllActions) {
+		return d.Actions
+	}
+	return slices.DeleteFunc(slices.Clone(granted), func(action string) bool { return !entity.HasAction(d.Actions, action) })
+}
+
+// restrictedAccess is what deny rules leave of an access.
+type restrictedAccess struct {
+	// actions has those that no rule denies on the whole pattern.
+	actions    []string
+	exclusions []*pb.Exclusion
+	// expiresAt is the first time at which another rule may deny a part of the access.
+	expiresAt model.Time
+}
+
+// restrictAccess applies the rules to the actions that grants allow subject on pattern.
+func (s denyRuleSet) restrictAccess(subject string, actions []string, pattern model.Pattern) restrictedAccess {
+	result := restrictedAccess{actions: actions, expiresAt: model.MaxTime}
+	for _, rule := range s {
+		rulePattern := model.Pattern{Text: rule.Resource, HasWildcards: true}
+		if !rulePattern.Intersects(pattern) {
+			continue
+		}
+		denied := rule.intersectActions(result.actions)
+		if len(denied) == 0 {
+			continue
+		}
+		if isDenied, startsAt := rule.indexed.EvaluateSubject(subject); !isDenied {
+			result.expiresAt = min(result.expiresAt, startsAt)
+			continue
+		}
+		isCovered := rulePattern.Covers(pattern)
+		if isCovered {
+			result.actions = slices.DeleteFunc(slices.Clone(result.actions), func(action string) bool { return entity.HasAction(rule.Actions, action) })
+		}
+		if !isCovered || slices.Contains(result.actions, model.AllActions) {
+			result.exclusions = append(result.exclusions, &pb.Exclusion{DenyRule: rule.Name, Resource: rule.Resource, Actions: denied})
+		}
+	}
+	return result
+}
+
+// explainDenyRules describes the rules that cover the query, those that deny first. The others deny nothing before firstStart.
+func (e *explainer) explainDenyRules() (_ []*pb.ExplainedDenyRule, firstStart model.Time) {
+	firstStart = model.MaxTime
+	var denying, others []*pb.ExplainedDenyRule
+	for _, rule := range selectDenyRules(e.Reader, e.snapshot, model.Pattern{Text: e.query.Resource}) {
+		if !entity.HasAction(rule.Actions, e.query.Action) {
+			continue
+		}
+		isDenied, startsAt := rule.indexed.EvaluateSubject(e.query.Subject)
+		explained := &pb.ExplainedDenyRule{Rule: rule.DenyRule, Denies: isDenied}
+		switch {
+		case isDenied:
+			explained.Explanation = fmt.Sprintf("it overrides every grant until %s", model.TimeFromProto(rule.ExpiresAt))
+			denying = append(denying, explained)
+			continue
+		case startsAt == model.MaxTime:
+			explained.Explanation = "the subject is in an excepted group until the rule ends"
+		case startsAt == model.TimeFromProto(rule.NotBefore):
+			explained.Explanation = fmt.Sprintf("it starts at %s", startsAt)
+		default:
+			explained.Explanation = fmt.Sprintf("the subject is in an excepted group until %s", startsAt)
+		}
+		others, firstStart = append(others, explained), min(firstStart, startsAt)
+	}
+	rules := slices.Concat(denying, others)
+	return rules[:min(len(rules), maxCandidateCount)], firstStart
+}
+
+// restrictCandidate applies the results of explainDenyRules to a candidate that would allow. Clients extend an allow by its expiry.
+func restrictCandidate(c *pb.ExplainedGrant, rules []*pb.ExplainedDenyRule, firstStart model.Time) *pb.ExplainedGrant {
+	switch {
+	case c.Reason != pb.Reason_ALLOWED:
+	case len(rules) > 0 && rules[0].Denies:
+		c.Reason = pb.Reason_DENIED_BY_RULE
+		c.Explanation += ", but deny rule " + model.Quote(rules[0].Rule.Name) + " overrides it"
+	case firstStart < model.TimeFromProto(c.ExpiresAt):
+		c.ExpiresAt = firstStart.ToProto()
+		c.Explanation += fmt.Sprintf(", but a deny rule overrides it from %s", firstStart)
+	}
+	return c
+}

@@ -1,0 +1,39 @@
+//go:build integration
+
+package mutants
+
+// policyMutants break deny rules and conditions.
+var policyMutants = []mutant{
+	{
+		name: "an allow does not wait for the deletion of a deny rule",
+		edits: []edit{
+			{"state/index/deny_rule_decide.go", "effect.ChangedIndex = endedIndex", ""},
+		},
+		hasPolicy:       true,
+		expectedFailure: "a deny rule overrides the allow",
+	},
+	{
+		name: "a denial does not wait for a new deny rule",
+		edits: []edit{
+			{"state/index/deny_rule_decide.go", "max(rule.createdIndex, exemption.ChangedIndex)", "exemption.ChangedIndex"},
+		},
+		hasPolicy:       true,
+		expectedFailure: "no deny rule overrides the grants",
+	},
+	{
+		name: "an allow outlasts the start of a deny rule",
+		edits: []edit{
+			{"state/index/deny_rule_decide.go", "effect.ExpiresAt = rule.notBefore", ""},
+		},
+		hasPolicy:       true,
+		expectedFailure: "a deny rule overrides the allow",
+	},
+	{
+		name: "a denial does not wait for the renewal of an exemption",
+		edits: []edit{
+			{"state/index/renewal.go", " || widened[0].IsExemptionUncertain", ""},
+		},
+		scenario:        "TestDelayedRenewalOfAnExemptionFollowsNoDenial",
+		expectedFailure: "expected only ALLOWED",
+	},
+}

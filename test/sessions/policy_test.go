@@ -1,0 +1,48 @@
+package sessions
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/client"
+)
+
+func TestDenyRuleEndsASessionLater(t *testing.T) {
+	t.Parallel()
+	newRule := func(f *fixture) *pb.PutDenyRuleRequest {
+		return &pb.PutDenyRuleRequest{
+			Name: client.NewOperationID(), Resource: f.query.Resource, Actions: []string{"*"}, Ttl: durationpb.New(time.Hour),
+		}
+	}
+	runConcurrently(t, map[string]func(*fixture){
+		"removal from the excepted group": func(f *fixture) {
+			f.grantAccess(time.Hour)
+			f.requireResult(f.admin.CreateGroup(f.t.Context(), &pb.CreateGroupRequest{Group: f.name}))
+			f.requireResult(f.admin.AddMember(f.t.Context(),
+				&pb.AddMemberRequest{Group: f.name, Subject: f.query.Subject, Ttl: durationpb.New(time.Hour)}))
+			session, rule := f.startSession(f.newClient(f.credentials), f.query), newRule(f)
+			rule.ExceptGroups = []string{f.name}
+			f.requireResult(f.admin.PutDenyRule(f.t.Context(), rule))
+			f.requireOpen(session, settleDuration)
+			f.requireResult(f.admin.RemoveMember(f.t.Context(), &pb.RemoveMemberRequest{Group: f.name, Subject: f.query.Subject}))
+			f.requireDenial(session, client.DeniedByRule)
+		},
+		"scheduled start": func(f *fixture) {
+			f.grantAccess(time.Hour)
+			session, rule := f.startSession(f.newClient(f.credentials), f.query), newRule(f)
+			rule.NotBefore = timestamppb.New(time.Now().Add(settleDuration + 2*time.Second))
+			f.requireResult(f.admin.PutDenyRule(f.t.Context(), rule))
+			f.requireOpen(session, settleDuration)
+			time.Sleep(time.Until(rule.NotBefore.AsTime()))
+			if session.Err() == nil {
+				f.t.Error("the session is open at the start of the rule")
+			}
+			f.t.Log(context.Cause(session))
+		},
+	})
+}
