@@ -33,7 +33,7 @@ type Endpoint struct {
 	Site string
 }
 
-// Config configures a [Client]. Endpoints and either CAFile or TLSConfig are required.
+// Config configures a [Client]. Endpoints and one of CAFile, TLSConfig and Plaintext are required.
 type Config struct {
 	// Endpoints lists replicas. Discovery adds the others.
 	Endpoints []Endpoint
@@ -48,6 +48,9 @@ type Config struct {
 	// GetClientCertificate, if set, is also called about once a second with an empty request,
 	// and a new certificate replaces the client's connections.
 	TLSConfig *tls.Config
+	// Plaintext connects without TLS, to "grantd test-server" or an agent. It implies DisableDiscovery.
+	// Every endpoint must be a loopback address, unless Dial is set.
+	Plaintext bool
 	// Retirements, from the TrustRecord of an earlier status, are server keys to refuse from the start.
 	// The client also fetches them from the replicas about once a minute.
 	Retirements []*pb.ServerKeyRetirement
@@ -93,8 +96,12 @@ func (c Config) resolveSettings() (Config, error) {
 	}
 	c.Endpoints = slices.Clone(c.Endpoints)
 	for i, endpoint := range c.Endpoints {
-		if _, _, err := net.SplitHostPort(endpoint.Address); err != nil {
+		host, _, err := net.SplitHostPort(endpoint.Address)
+		if err != nil {
 			return c, newInvalidError(fmt.Sprintf("Endpoints[%d]", i), "%q is not host:port", endpoint.Address)
+		}
+		if c.Plaintext && c.Dial == nil && host != "localhost" && !net.ParseIP(host).IsLoopback() {
+			return c, newInvalidError(fmt.Sprintf("Endpoints[%d]", i), "%q is not a loopback address, so it requires TLS", endpoint.Address)
 		}
 	}
 	if min(c.CheckTimeout, c.CallTimeout, c.HedgeDelay) < 0 {
@@ -112,6 +119,13 @@ func (c Config) resolveSettings() (Config, error) {
 	c.CheckTimeout = cmp.Or(c.CheckTimeout, DefaultCheckTimeout)
 	c.CallTimeout = cmp.Or(c.CallTimeout, DefaultCallTimeout)
 	c.HedgeDelay = cmp.Or(c.HedgeDelay, DefaultHedgeDelay)
+	if c.Plaintext {
+		if c.TLSConfig != nil || cmp.Or(c.CAFile, c.CertFile, c.KeyFile) != "" {
+			return c, newInvalidError("Plaintext", "it excludes a CA file, a certificate and a TLS configuration")
+		}
+		// No handshake uses the empty configuration, which only spares the client's other code a nil check.
+		c.DisableDiscovery, c.TLSConfig = true, &tls.Config{MinVersion: tls.VersionTLS13}
+	}
 	if c.TLSConfig != nil {
 		return c, nil
 	}

@@ -10,6 +10,7 @@ import (
 	grpcbackoff "google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/keepalive"
 
 	"polaris.example/grantd/internal/base/wait"
@@ -56,8 +57,12 @@ func newReplica(client *Client, address string) *replica {
 }
 
 func newDialOptions(config Config) []grpc.DialOption {
+	security := credentials.NewTLS(config.TLSConfig)
+	if config.Plaintext {
+		security = insecure.NewCredentials()
+	}
 	options := []grpc.DialOption{
-		grpc.WithTransportCredentials(credentials.NewTLS(config.TLSConfig)),
+		grpc.WithTransportCredentials(security),
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec{}), grpc.MaxCallRecvMsgSize(maxResponseSize)),
 		grpc.WithStaticStreamWindowSize(flowControlWindow),
 		grpc.WithStaticConnWindowSize(flowControlWindow),

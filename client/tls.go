@@ -159,4 +159,5 @@ func (getToken tokenCredentials) getAuthorization(ctx context.Context) (string, 
 	return "Bearer " + token, nil
 }
 
-func (tokenCredentials) RequireTransportSecurity() bool { return true }
+// RequireTransportSecurity is false for Config.Plaintext. Every other connection has TLS.
+func (tokenCredentials) RequireTransportSecurity() bool { return false }

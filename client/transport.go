@@ -28,7 +28,7 @@ type streamTransport interface {
 
 // openTransport opens a direct stream, or calls CheckStream where only gRPC reaches the replica.
 func (r *replica) openTransport(ctx context.Context) (streamTransport, error) {
-	if config := &r.client.config; !config.UnaryChecks && (config.Dial != nil || !isProxied(r.address)) {
+	if config := &r.client.config; !config.UnaryChecks && !config.Plaintext && (config.Dial != nil || !isProxied(r.address)) {
 		if transport, err := r.openDirectTransport(ctx); transport != nil || err != nil {
 			return transport, err
 		}

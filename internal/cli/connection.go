@@ -30,6 +30,7 @@ type connectionFlags struct {
 	endpoints                 []string
 	caFile, certFile, keyFile string
 	tokenFile                 string
+	isPlaintext               bool
 	timeout                   durationValue
 	// getToken, if set, replaces every other credential.
 	getToken func(context.Context) (string, error)
@@ -56,6 +57,7 @@ func addConnectionFlags(command *cobra.Command) *connectionFlags {
 	)
 	f.set.StringVar(&f.keyFile, "key-file", "", "PEM `file` with the caller's private key")
 	f.set.StringVar(&f.tokenFile, "token-file", "", "`file` with a bearer token to send instead of a certificate")
+	f.set.BoolVar(&f.isPlaintext, "plaintext", false, "call the loopback --endpoint of a test server or an agent, without TLS")
 	f.set.Var(&f.timeout, "timeout", "time limit of each call, retries included")
 	f.set.VisitAll(func(flag *pflag.Flag) { flag.Usage += " [$" + getEnvironmentName(flag) + "]" })
 	command.Flags().AddFlagSet(f.set)

@@ -30,7 +30,8 @@ func newRootCommand() *cobra.Command {
 	)
 	root.AddCommand(
 		newServeCommand(), newCheckProcessCommand(), newWitnessCommand(), newAgentCommand(),
-		newInitCommand(), newKubernetesConfigCommand(), newDevCommand(), newDemoCommand(), newBenchCommand(), newVersionCommand(),
+		newInitCommand(), newKubernetesConfigCommand(), newDevCommand(), newTestServerCommand(),
+		newDemoCommand(), newBenchCommand(), newVersionCommand(),
 	)
 	return root
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"polaris.example/grantd/client"
+	"polaris.example/grantd/internal/config"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/ops/admin"
 	"polaris.example/grantd/internal/ops/deployment"
@@ -48,24 +49,15 @@ func (f *connectionFlags) openConfiguredSession(output printer, base client.Conf
 	if err != nil {
 		return nil, err
 	}
-	caFile := cmp.Or(f.caFile, description.CAFile)
-	if caFile == "" {
-		return nil, errors.New("--ca-file is required without --directory")
-	}
-	credentials, getToken, err := f.selectCredentials(description, caFile)
+	certFile, err := f.configureSecurity(&base, description)
 	if err != nil {
 		return nil, err
 	}
 	timeout := time.Duration(f.timeout)
 	base.Site = f.site
 	base.CallTimeout = timeout
-	base.GetToken = getToken
 	if f.set.Changed("timeout") {
 		base.CheckTimeout = timeout
-	}
-	base.TLSConfig, err = client.NewTLSConfig(caFile, credentials.CertFile, credentials.KeyFile)
-	if err != nil {
-		return nil, err
 	}
 	files := deployment.Deployment(cmp.Or(f.directory, implicitDirectory))
 	// A damaged template.json must not prevent a revocation. The commands that need the file report it.
@@ -76,7 +68,31 @@ func (f *connectionFlags) openConfiguredSession(output printer, base client.Conf
 	if err != nil {
 		return nil, err
 	}
-	return &session{printer: output, cluster: cluster, client: cluster.Client, isSingleNode: f.node != "", certFile: credentials.CertFile}, nil
+	return &session{printer: output, cluster: cluster, client: cluster.Client, isSingleNode: f.node != "", certFile: certFile}, nil
+}
+
+// configureSecurity sets the TLS configuration and the token of target, and returns the path of the caller's certificate, if any.
+func (f *connectionFlags) configureSecurity(target *client.Config, description *config.Description) (certFile string, err error) {
+	if f.isPlaintext {
+		if len(f.endpoints) == 0 || cmp.Or(f.caFile, f.certFile, f.keyFile) != "" {
+			return "", errors.New("--plaintext requires --endpoint, and excludes --ca-file, --cert-file and --key-file")
+		}
+		if target.Plaintext = true; f.set.Changed("token-file") {
+			target.GetToken = client.UseTokenFile(f.tokenFile)
+		}
+		return "", nil
+	}
+	caFile := cmp.Or(f.caFile, description.CAFile)
+	if caFile == "" {
+		return "", errors.New("--ca-file is required without --directory")
+	}
+	credentials, getToken, err := f.selectCredentials(description, caFile)
+	if err != nil {
+		return "", err
+	}
+	target.GetToken = getToken
+	target.TLSConfig, err = client.NewTLSConfig(caFile, credentials.CertFile, credentials.KeyFile)
+	return credentials.CertFile, err
 }
 
 // newClientCommand adds the connection flags and --json to command, and makes it

@@ -79,7 +79,8 @@ func ReplaceFile(path string, data []byte, mode fs.FileMode) error {
 // resolvePath makes a relative, non-empty path relative to directory. It stays
 // relative if directory is, which keeps a Unix socket path under its length limit.
 func resolvePath(directory string, path *string) {
-	if *path != "" && !filepath.IsAbs(*path) {
+	// On Windows, a path from the root of the current drive is not absolute.
+	if *path != "" && !filepath.IsAbs(*path) && !os.IsPathSeparator((*path)[0]) {
 		*path = filepath.Join(directory, *path)
 	}
 }

@@ -78,18 +78,19 @@ type Server struct {
 
 // New returns a Server for backend that is ready to Serve.
 func New(backend Backend, options Options) (*Server, error) {
-	return newServer(options, func(service.Options) Backend { return backend })
+	return NewWithFactory(options, func(service.Options) Backend { return backend })
 }
 
 // NewForReplica returns a Server for replica, with TLS, that is ready to Serve.
 func NewForReplica(replica service.Replica, options Options) (*Server, error) {
-	return newServer(options, func(parts service.Options) Backend {
+	return NewWithFactory(options, func(parts service.Options) Backend {
 		parts.Replica, parts.DataDirectory, parts.Settings = replica, options.DataDirectory, options.Settings
 		return service.NewBackend(parts)
 	})
 }
 
-func newServer(options Options, newBackend func(service.Options) Backend) (*Server, error) {
+// NewWithFactory is New for a backend that needs the server's admission control, metrics and logger.
+func NewWithFactory(options Options, newBackend func(service.Options) Backend) (*Server, error) {
 	checkServer, err := newCheckServerWithoutBackend(options)
 	if err != nil {
 		return nil, err

@@ -13,6 +13,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -134,10 +135,12 @@ type terminal struct {
 	t *testing.T
 	*fixture
 	configDirectory string
+	// launcher is the command line that precedes the arguments.
+	launcher []string
 }
 
 func (f *fixture) newTerminal(t *testing.T) *terminal {
-	return &terminal{t: t, fixture: f, configDirectory: t.TempDir()}
+	return &terminal{t: t, fixture: f, configDirectory: t.TempDir(), launcher: []string{harness.GetExecutable(t)}}
 }
 
 // runCommand returns the standard output and error. answerPrompt, if set, receives the first line of the latter.
@@ -145,8 +148,8 @@ func (c *terminal) runCommand(expectedExitCode int, answerPrompt func(line strin
 	c.t.Helper()
 	command := exec.CommandContext(
 		harness.NewContext(c.t),
-		harness.GetExecutable(c.t),
-		append(arguments, "--directory", c.cluster.Directory)...)
+		c.launcher[0],
+		slices.Concat(c.launcher[1:], arguments, []string{"--directory", c.cluster.Directory})...)
 	var output bytes.Buffer
 	command.Env, command.Stdout = append(os.Environ(), "XDG_CONFIG_HOME="+c.configDirectory), &output
 	pipe, err := command.StderrPipe()

@@ -14,6 +14,7 @@ import (
 	"polaris.example/grantd/internal/config"
 	"polaris.example/grantd/internal/replica/hostclock"
 	"polaris.example/grantd/internal/server"
+	"polaris.example/grantd/internal/server/adapter/registry"
 )
 
 // AgentOptions configures RunAgent.
@@ -79,7 +80,7 @@ func RunAgent(ctx context.Context, options AgentOptions) error {
 	if err != nil {
 		return err
 	}
-	registerAdapters(apiServer)
+	registry.RegisterAdapters(apiServer)
 	return serveAgent(ctx, apiServer, options, logger)
 }
 

@@ -31,6 +31,7 @@ import (
 	"polaris.example/grantd/internal/replica/resources"
 	"polaris.example/grantd/internal/replica/witness"
 	"polaris.example/grantd/internal/server"
+	"polaris.example/grantd/internal/server/adapter/registry"
 	"polaris.example/grantd/internal/server/service"
 	"polaris.example/grantd/internal/storage"
 	"polaris.example/grantd/internal/storage/pebblekv"
@@ -244,7 +245,7 @@ func serveAPI(
 		}
 		defer stopCheckProcess()
 	}
-	registerAdapters(api)
+	registry.RegisterAdapters(api)
 	if source, isReplica := backend.(*replica.Replica); isReplica {
 		api.SetPublisher(source.NewPublisher())
 	}

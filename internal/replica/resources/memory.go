@@ -38,7 +38,7 @@ func findLowestCapacity(root string, compare func(a, b Capacity) int) (Capacity,
 		if limited.TotalBytes > 0 && compare(limited, capacity) < 0 {
 			capacity = limited
 		}
-		if group == "/" {
+		if group == filepath.Dir(group) {
 			return capacity, nil
 		}
 	}

@@ -45,7 +45,8 @@ type Replica interface {
 
 // Options configures a Backend.
 type Options struct {
-	Replica   Replica
+	Replica Replica
+	// Trust is nil in a test server.
 	Trust     *authn.TrustStore
 	Admission *admission.Controller
 	Metrics   *metrics.Registry

@@ -20,9 +20,12 @@ import (
 // getStatus adds what belongs to the process and its machine to the replica's status.
 func (s *service) getStatus() *pb.GetStatusResponse {
 	status := s.Replica.GetStatus()
-	status.Version, status.ServerKey = version.Get(), s.Trust.ListKeys().ServerKey
-	serverExpiry, authorityExpiry := s.Trust.GetExpiries()
-	status.ServerCertificateExpiresAt, status.CaCertificateExpiresAt = timestamppb.New(serverExpiry), timestamppb.New(authorityExpiry)
+	status.Version = version.Get()
+	if s.Trust != nil {
+		status.ServerKey = s.Trust.ListKeys().ServerKey
+		serverExpiry, authorityExpiry := s.Trust.GetExpiries()
+		status.ServerCertificateExpiresAt, status.CaCertificateExpiresAt = timestamppb.New(serverExpiry), timestamppb.New(authorityExpiry)
+	}
 	if disk, err := resources.ReadDiskCapacity(s.DataDirectory); err == nil {
 		status.DiskAvailableBytes, status.DiskSizeBytes = disk.AvailableBytes, disk.TotalBytes
 	}
@@ -45,7 +48,9 @@ func (s *service) GetStatus(ctx context.Context, request *pb.GetStatusRequest) (
 	if !isStaging && !policy.IsRecoveryCaller(caller) && (isUndecided || mayLackRevocations(status)) {
 		return withholdDetails(status), nil
 	}
-	status.Authorities = s.Trust.ListAuthorities(policy, caller)
+	if s.Trust != nil {
+		status.Authorities = s.Trust.ListAuthorities(policy, caller)
+	}
 	if isStaging || policy.IsAuthorized(caller, access.ReadSettings, access.Cluster) {
 		status.Settings = s.Settings
 	}

@@ -1,4 +1,5 @@
-package daemon
+// Package registry lists the adapters that every server has.
+package registry
 
 import (
 	"net/http"
@@ -13,8 +14,8 @@ import (
 	"polaris.example/grantd/internal/server/httpapi"
 )
 
-// registerAdapters adds the protocols of other systems, and the OpenAPI document, to apiServer.
-func registerAdapters(apiServer *server.Server) {
+// RegisterAdapters adds the protocols of other systems, and the OpenAPI document, to apiServer.
+func RegisterAdapters(apiServer *server.Server) {
 	authzen.Register(apiServer)
 	kubernetes.Register(apiServer)
 	proxy.Register(apiServer)

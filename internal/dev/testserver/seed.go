@@ -1,0 +1,76 @@
+package testserver
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/ops/importer"
+	"polaris.example/grantd/internal/server/authn"
+)
+
+const seedBatchSize = 500
+
+// LoadSeed runs the writes in the file at path, and stops at the first that fails. A file named
+// *.csv or *.tsv has the form of "grantd import", and any other that of "grantd batch".
+func (s *Server) LoadSeed(ctx context.Context, path string, format importer.Format) error {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	if slices.Contains([]string{".csv", ".tsv"}, strings.ToLower(filepath.Ext(path))) {
+		return s.importRows(ctx, content, format)
+	}
+	writes, lineNumbers, err := format.ReadWrites(bytes.NewReader(content))
+	if err != nil {
+		return err
+	}
+	for batch := range slices.Chunk(writes, seedBatchSize) {
+		response, err := seedWriter{s.backend}.BatchWrite(ctx, &pb.BatchWriteRequest{Writes: batch})
+		if err != nil {
+			return err
+		}
+		for index, result := range response.GetResults() {
+			if failure := apierror.FromProto(result.GetError()); failure != nil {
+				return fmt.Errorf("line %d: %w", lineNumbers[index], failure)
+			}
+		}
+		lineNumbers = lineNumbers[len(batch):]
+	}
+	return nil
+}
+
+func (s *Server) importRows(ctx context.Context, content []byte, format importer.Format) error {
+	var rowError error
+	rows := importer.Importer{
+		Format: format, Now: time.Now(), CreateGroups: true, ReportProgress: func(int) {},
+		ReportError: func(line int, err error) { rowError = cmp.Or(rowError, fmt.Errorf("line %d: %w", line, err)) },
+	}
+	if err := rows.Validate(ctx, bytes.NewReader(content), func(importer.Request) error { return nil }); err != nil || rowError != nil {
+		return cmp.Or(err, rowError)
+	}
+	// An import skips them, but a test would then fail without a visible cause.
+	if expiredCount := rows.GetSummary().ExpiredCount; expiredCount > 0 {
+		return fmt.Errorf("expires_at has passed in %d of the rows", expiredCount)
+	}
+	err := rows.Send(ctx, bytes.NewReader(content), seedWriter{s.backend})
+	return cmp.Or(err, rowError)
+}
+
+// seedWriter writes as the admin.
+type seedWriter struct{ backend backend }
+
+func (w seedWriter) BatchWrite(ctx context.Context, request *pb.BatchWriteRequest) (*pb.BatchWriteResponse, error) {
+	ctx = authn.WithCaller(ctx, newCaller(adminSubject, nil))
+	response, err := w.backend.CallMethod(ctx, pb.PermissionService_BatchWrite_FullMethodName, request)
+	batch, _ := response.(*pb.BatchWriteResponse)
+	return batch, err
+}
