@@ -118,6 +118,7 @@ func (f *devUpFlags) getOptions(command *cobra.Command) (devcluster.Options, err
 	// Up reports a file that exists and is invalid.
 	if saved, err := devcluster.LoadOptions(options.Directory); err == nil {
 		options.OmitOutageDeclaration = saved.OmitOutageDeclaration
+		keepUnlessGiven(command, "voters", &options.VoterCount, saved.VoterCount)
 		keepUnlessGiven(command, "rtt", &options.RoundTrips, saved.RoundTrips)
 		keepUnlessGiven(command, "confirmer-count", &options.ConfirmerCount, saved.ConfirmerCount)
 		keepUnlessGiven(command, "zone-rtt", &options.ZoneRoundTrip, saved.ZoneRoundTrip)
@@ -138,7 +139,7 @@ func addRoundTripsFlag(command *cobra.Command, values *[]time.Duration) {
 // addTopologyFlags adds the flags that `dev up` and `bench` share. usageSuffix ends the description of each.
 func addTopologyFlags(command *cobra.Command, options *devcluster.Options, usageSuffix string) {
 	flags := command.Flags()
-	flags.IntVar(&options.VoterCount, "voters", 0, "the `count` of voters; only 5 is supported"+usageSuffix)
+	flags.IntVar(&options.VoterCount, "voters", 0, "the `count` of voters, 5 or 6"+usageSuffix)
 	flags.IntVar(&options.ConfirmerCount, "confirmer-count", 0,
 		"with may-freeze: the `count` of other replicas of its site that confirm a replica's checks"+usageSuffix)
 	flags.IntVar(&options.CheckReplicas, "check-replicas", 0, "the `count` of non-voting nodes r1, r2, ..."+usageSuffix)

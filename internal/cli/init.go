@@ -22,8 +22,8 @@ func newInitCommand() *cobra.Command {
 	)
 	command := &cobra.Command{
 		Use:   "init --directory DIRECTORY --host-clock continuous|may-freeze --node NAME,SITE,HOST[:PORT][,ZONE] ...",
-		Short: "Write the configuration, keys and certificates of a new five-node cluster",
-		Long: `Write the configuration, keys and certificates of a new five-node cluster.
+		Short: "Write the configuration, keys and certificates of a new cluster",
+		Long: `Write the configuration, keys and certificates of a new cluster of five or six voters.
 
 Each node gets one self-contained directory to copy to its machine. Nothing is overwritten.
 
@@ -37,8 +37,8 @@ clock of --independent-callers and the machine has a VMClock device.`,
     --node c1,west,10.0.3.1`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			if len(nodeArguments) != config.VoterCount {
-				return fmt.Errorf("--node is given %d times, expected exactly %d voters", len(nodeArguments), config.VoterCount)
+			if err := config.ValidateVoterCount(len(nodeArguments)); err != nil {
+				return fmt.Errorf("--node is given %d times: %w", len(nodeArguments), err)
 			}
 			for _, argument := range nodeArguments {
 				fields := strings.Split(argument, ",")
@@ -65,7 +65,7 @@ clock of --independent-callers and the machine has a VMClock device.`,
 			}
 			fmt.Fprintf(
 				output,
-				"%s\nOnce all five run, found the cluster with `grantd recover confirm-disks --directory %s`.\nKeep ca.key off the nodes.\n",
+				"%s\nOnce all of them run, found the cluster with `grantd recover confirm-disks --directory %s`.\nKeep ca.key off the nodes.\n",
 				nodeStartInstructions,
 				directory,
 			)
@@ -81,7 +81,7 @@ clock of --independent-callers and the machine has a VMClock device.`,
 		&nodeArguments,
 		"node",
 		nil,
-		fmt.Sprintf("a voter as `NAME,SITE,HOST[:PORT][,ZONE]`, five times; it uses three ports from PORT (default %d)", deployment.DefaultPort),
+		fmt.Sprintf("a voter as `NAME,SITE,HOST[:PORT][,ZONE]`, five or six times; it uses three ports from PORT (default %d)", deployment.DefaultPort),
 	)
 	flags.StringVar(&spec.HostClock, "host-clock", "", `"continuous" or "may-freeze"`)
 	flags.IntVar(&spec.ConfirmerCount, "confirmer-count", 0, confirmerCountUsage)

@@ -12,9 +12,6 @@ import (
 	"polaris.example/grantd/internal/model"
 )
 
-// VoterCount is the number of voting replicas of every cluster.
-const VoterCount = model.DefaultVoterCount
-
 // namePattern keeps a node or site name usable as a file name and in a comma-separated list.
 var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
 
@@ -81,14 +78,22 @@ func validateNodes(nodes []Node) error {
 			voterCountBySite[node.Site]++
 		}
 	}
-	if voterCount != VoterCount {
-		return fmt.Errorf("the cluster has %d voters, expected exactly %d", voterCount, VoterCount)
+	if err := ValidateVoterCount(voterCount); err != nil {
+		return err
 	}
 	maxVotersPerSite := model.FaultModel{VoterCount: voterCount}.GetMaxMissingCount()
 	for site, count := range voterCountBySite {
 		if count > maxVotersPerSite {
 			return fmt.Errorf("site %q has %d voters, expected at most %d so that a majority survives its loss", site, count, maxVotersPerSite)
 		}
+	}
+	return nil
+}
+
+// ValidateVoterCount refuses a number of voters that no cluster can have.
+func ValidateVoterCount(voterCount int) error {
+	if voterCount != model.DefaultVoterCount && voterCount != model.MaxVoterCount {
+		return fmt.Errorf("the cluster has %d voters, expected %d or %d", voterCount, model.DefaultVoterCount, model.MaxVoterCount)
 	}
 	return nil
 }

@@ -3,8 +3,8 @@ package model
 import pb "polaris.example/grantd/api/grantdv1"
 
 const (
-	// DefaultVoterCount is the number of voters of a deployment.
-	DefaultVoterCount = 5
+	// A deployment has DefaultVoterCount or MaxVoterCount voters.
+	DefaultVoterCount, MaxVoterCount = 5, 6
 	// MaxFaultyVoterCount is how many voters may be wrong at the same time without knowing it: their witnesses sign
 	// a wrong time, their machines were frozen, or they resumed from memory images. It does not depend on the number of voters.
 	MaxFaultyVoterCount = 2

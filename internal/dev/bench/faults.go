@@ -90,8 +90,8 @@ func (k faultKind) newFault(cluster *devCluster, name, site string) Fault {
 
 func selectLeader(_ *devCluster, leader, _ string) []string { return []string{leader} }
 
-func selectFollower(_ *devCluster, leader, _ string) []string {
-	return []string{devcluster.Voters[(slices.Index(devcluster.Voters, leader)+2)%len(devcluster.Voters)]}
+func selectFollower(cluster *devCluster, leader, _ string) []string {
+	return []string{cluster.Voters[(slices.Index(cluster.Voters, leader)+2)%len(cluster.Voters)]}
 }
 
 func selectSite(cluster *devCluster, _, site string) (nodes []string) {

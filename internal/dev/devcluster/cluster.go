@@ -55,6 +55,8 @@ type Cluster struct {
 	Description
 	// Directory is absolute.
 	Directory string
+	// Voters lists the nodes that were created as voters.
+	Voters []string
 
 	httpClient *http.Client
 }
@@ -65,7 +67,8 @@ func Open(directory string) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	if _, err := LoadOptions(directory); errors.Is(err, fs.ErrNotExist) {
+	options, err := LoadOptions(directory)
+	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%s holds no dev cluster; start one with `grantd dev up`", directory)
 	}
 	description, err := config.LoadDescription(deployment.Deployment(directory).GetDescriptionPath())
@@ -77,7 +80,7 @@ func Open(directory string) (*Cluster, error) {
 		return nil, err
 	}
 	httpClient := &http.Client{Timeout: statusTimeout, Transport: &http.Transport{TLSClientConfig: tlsConfig, DisableKeepAlives: true}}
-	return &Cluster{Description: *description, Directory: directory, httpClient: httpClient}, nil
+	return &Cluster{Description: *description, Directory: directory, Voters: options.ListVoters(), httpClient: httpClient}, nil
 }
 
 // FindNode returns the node that has the given name.
@@ -215,7 +218,7 @@ func (c *Cluster) GetLeader(ctx context.Context) (string, error) {
 	var leader string
 	err := pollUntilDone(ctx, func() (bool, error) {
 		followersByLeader := map[string][]string{}
-		for _, name := range Voters {
+		for _, name := range c.Voters {
 			status, err := c.GetStatus(ctx, name)
 			if err != nil {
 				continue
@@ -223,7 +226,7 @@ func (c *Cluster) GetLeader(ctx context.Context) (string, error) {
 			candidate := status.GetLeader()
 			followers := append(slices.Clip(followersByLeader[candidate]), name)
 			followersByLeader[candidate] = followers
-			if len(followers) > len(Voters)/2 && slices.Contains(followers, candidate) {
+			if len(followers) > len(c.Voters)/2 && slices.Contains(followers, candidate) {
 				leader = candidate
 				return true, nil
 			}

@@ -20,7 +20,8 @@ const stoppedMarksPath = runDirectory + "/stopped.marks"
 
 // readSavedMarks skips what it cannot read, which then counts as a change.
 func readSavedMarks(directory string) (marks []byte) {
-	for _, name := range Voters {
+	options, _ := LoadOptions(directory)
+	for _, name := range options.ListVoters() {
 		if nodeConfig, err := config.Load(deployment.Deployment(directory).GetConfigPath(name)); err == nil {
 			mark, _ := os.ReadFile(nodeConfig.SavedMarkFile)
 			marks = append(marks, mark...)
@@ -45,7 +46,7 @@ func areDisksUnchanged(directory string) bool {
 
 // waitForVoters waits until they are ready. If canConfirm is true, it unblocks their cold start.
 func (c *Cluster) waitForVoters(ctx context.Context, canConfirm bool) error {
-	err := c.waitForNodes(ctx, Voters, func(name, recoverySubject string) error {
+	err := c.waitForNodes(ctx, c.Voters, func(name, recoverySubject string) error {
 		if !canConfirm {
 			return nil
 		}

@@ -15,10 +15,10 @@ import (
 // writeClusterFiles creates the nodes that the directory lacks, and writes the
 // present options and ports into every configuration and into cluster.json.
 func writeClusterFiles(directory string, options Options, links *network) error {
-	files := deployment.Deployment(directory)
+	files, voters := deployment.Deployment(directory), options.ListVoters()
 	if isAbsent(files.GetDescriptionPath()) {
 		err := files.Create(deployment.Spec{
-			Voters: links.nodes[:len(Voters)], Admin: deployment.DefaultAdmin,
+			Voters: links.nodes[:len(voters)], Admin: deployment.DefaultAdmin,
 			HostClock: options.getHostClock(), WitnessSource: config.WitnessSourceSimulated,
 		})
 		if err != nil {
@@ -41,7 +41,7 @@ func writeClusterFiles(directory string, options Options, links *network) error 
 	description.Nodes = nil
 
 	for _, spec := range links.nodes {
-		if isAbsent(files.GetNodeDirectory(spec.Name)) && !slices.Contains(Voters, spec.Name) {
+		if isAbsent(files.GetNodeDirectory(spec.Name)) && !slices.Contains(voters, spec.Name) {
 			if err := files.AddCheckReplica(spec); err != nil {
 				return err
 			}
@@ -49,7 +49,7 @@ func writeClusterFiles(directory string, options Options, links *network) error 
 		endpoints := links.endpointsByNode[spec.Name]
 		err := config.UpdateFile(files.GetConfigPath(spec.Name), func(nodeConfig *config.Config) error {
 			nodeConfig.HostClock, nodeConfig.DisableLeases = options.getHostClock(), options.DisableLeases
-			if !options.OmitOutageDeclaration {
+			if !options.OmitOutageDeclaration && len(voters) == len(Voters) {
 				// No dev fault restores a saved mark, so reboots need no operator.
 				nodeConfig.MaxUnconfirmedOutage = new(config.Duration(nodeConfig.GetMaxUnconfirmedOutage()))
 			}

@@ -75,6 +75,9 @@ func saveOptions(ctx context.Context, directory string, options Options) error {
 		}
 	case err != nil:
 		return err
+	case options.getSaved().VoterCount != saved.VoterCount:
+		return fmt.Errorf("the cluster in %s was created with %d voters, not %d; use another directory",
+			directory, len(saved.ListVoters()), len(options.ListVoters()))
 	case options.CheckReplicas < saved.CheckReplicas:
 		return fmt.Errorf(
 			"the cluster in %s has %d check replicas and cannot shrink to %d; use another directory",
@@ -92,7 +95,7 @@ func saveOptions(ctx context.Context, directory string, options Options) error {
 			return err
 		}
 	}
-	return config.WriteJSON(filepath.Join(directory, settingsFileName), options)
+	return config.WriteJSON(filepath.Join(directory, settingsFileName), options.getSaved())
 }
 
 // startNodes launches a supervisor unless one is running. Concurrent calls take turns,

@@ -41,8 +41,10 @@ var DefaultRoundTrips = [3]time.Duration{30 * time.Millisecond, 42 * time.Millis
 // Sites lists the site names.
 var Sites = []string{"a", "b", "c"}
 
-// Voters lists the names of the voting nodes. The first letter of each is its site.
+// Voters lists the names of the voters that every cluster has. The first letter of each is its site.
 var Voters = []string{"a1", "a2", "b1", "b2", "c1"}
+
+const sixthVoter = "c2"
 
 // Options configures Up. The fields with a JSON name are saved in the directory.
 type Options struct {
@@ -52,8 +54,8 @@ type Options struct {
 	// Detach lets the cluster outlive the calling process.
 	Detach bool `json:"-"`
 
-	// VoterCount must have a value that this version supports. 0 selects the default.
-	VoterCount int `json:"-"`
+	// VoterCount is 5 or 6. Zero selects 5.
+	VoterCount int `json:"voter_count,omitempty"`
 
 	// ZoneRoundTrip is added between two nodes of one site, because each node has a zone of its own. Clients do not get it.
 	ZoneRoundTrip time.Duration `json:"zone_round_trip_nanos,omitempty"`
@@ -66,6 +68,7 @@ type Options struct {
 	// IndependentCallers is the nodes' independent_callers.
 	IndependentCallers bool `json:"independent_callers,omitempty"`
 	// OmitOutageDeclaration leaves max_unconfirmed_outage unset, as init does. Three simultaneous reboots then need an operator.
+	// Six voters never get the declaration.
 	OmitOutageDeclaration bool `json:"omit_outage_declaration,omitempty"`
 	// VMClockFile is the nodes' vmclock_file, if it is set.
 	VMClockFile string `json:"vmclock_file,omitempty"`
@@ -87,14 +90,16 @@ func LoadOptions(directory string) (Options, error) {
 // getSaved returns the options without the fields that are not saved.
 func (o Options) getSaved() Options {
 	o.Directory, o.Executable, o.Detach = "", "", false
-	o.VoterCount = 0
+	if o.VoterCount == len(Voters) {
+		o.VoterCount = 0
+	}
 	return o
 }
 
 // Validate names the first option that is out of range or not supported.
 func (o Options) Validate() error {
-	if voterCount := cmp.Or(o.VoterCount, config.VoterCount); voterCount != config.VoterCount {
-		return fmt.Errorf("the voter count is %d, but this version supports only --voters %d", voterCount, config.VoterCount)
+	if err := config.ValidateVoterCount(cmp.Or(o.VoterCount, len(Voters))); err != nil {
+		return fmt.Errorf("--voters: %w", err)
 	}
 	for _, roundTrip := range append(o.RoundTrips[:], o.ZoneRoundTrip) {
 		if roundTrip < 0 || roundTrip > maxRoundTrip {
@@ -110,9 +115,17 @@ func (o Options) Validate() error {
 	return config.ValidateConfirmerCount(o.ConfirmerCount)
 }
 
+// ListVoters returns the names of the voters.
+func (o Options) ListVoters() []string {
+	if o.VoterCount > len(Voters) {
+		return append(slices.Clone(Voters), sixthVoter)
+	}
+	return slices.Clone(Voters)
+}
+
 // ListNodes returns the names and sites of the voters, and then of the check replicas.
 func (o Options) ListNodes() (nodes []Node) {
-	for _, name := range Voters {
+	for _, name := range o.ListVoters() {
 		nodes = append(nodes, Node{Name: name, Site: name[:1]})
 	}
 	for index := range o.CheckReplicas {

@@ -82,7 +82,7 @@ func TestNodeDirectoriesAreSelfContained(t *testing.T) {
 	checkReplica := loadMovedNode(t, files, "r1")
 	for _, spec := range newTestSpec().Voters {
 		voter := loadMovedNode(t, files, spec.Name)
-		if fmt.Sprint(voter.ClusterID, voter.Nodes) != fmt.Sprint(checkReplica.ClusterID, checkReplica.Nodes[:config.VoterCount]) {
+		if fmt.Sprint(voter.ClusterID, voter.Nodes) != fmt.Sprint(checkReplica.ClusterID, checkReplica.Nodes[:len(voter.Nodes)]) {
 			t.Errorf("%s and r1 describe different clusters", spec.Name)
 		}
 	}
