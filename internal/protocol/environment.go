@@ -57,6 +57,8 @@ type Environment interface {
 	Send(node string, envelope *wire.Envelope)
 	// SetNodes replaces the list of peers.
 	SetNodes(nodes []*pb.Node)
+	// DescribeConfirmers is confirmation.Asker.DescribeConfirmers. It is called only if Config.HasConfirmers.
+	DescribeConfirmers(status *pb.ProofStatus)
 	// StartCooldown schedules one call of Node.EndCooldown.
 	StartCooldown()
 	// ScheduleEvent runs event on the Node's thread after delay, and then Node.Flush.

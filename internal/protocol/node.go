@@ -43,6 +43,9 @@ type Config struct {
 	MayFreeze bool
 	// HasIndependentCallers says that no caller's clock stops together with this machine's.
 	HasIndependentCallers bool
+	// Zone and ConfirmerCount are the settings of the same names.
+	Zone           string
+	ConfirmerCount int
 	// DisableLeases makes every check take a quorum round. Writes then neither
 	// wait for the farthest replica nor stall when one dies. It is off because
 	// each check costs a round trip to another site; turn it on if checks are

@@ -47,6 +47,7 @@ func (n *Node) GetStatus() *pb.GetStatusResponse {
 		status.LastLogFloor = n.getLastLogFloor().ToProto()
 	}
 	status.IndependentCallersIgnored = n.config.HasIndependentCallers && !n.config.canUseCallerClocks()
+	status.ConfirmedCheckCount, status.Proof = n.GetCheckCount(freshness.Confirmation), n.getProofStatus(view, now)
 	status.HistoryId = n.summary.GetHistoryID()
 	status.MaxClockUncertainty = durationpb.New(cmp.Or(n.config.MaxUncertainty, clock.DefaultMaxUncertainty))
 	if n.diskWork.IsAppending() {

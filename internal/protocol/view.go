@@ -49,6 +49,7 @@ func (n *Node) publishView() {
 	default:
 		view.ReleasedIndex = m.leases.GetReleasedIndex()
 		view.ConfirmedRound, view.RoundBarrierIndex = m.leases.GetProvenRound()
+		view.AppliedIndex, view.HistoryID, view.HasConfirmers = n.summary.Index, n.summary.GetHistoryID(), n.config.HasConfirmers()
 		view.MaxFinalExpiry = m.releasedFloor.GetMaxFinalExpiry(view.ReleasedIndex)
 		view.LeaseRound, view.LeaseSentAt = m.leases.GetLease()
 		m.accessHistory = m.accessHistory.DropReleased(view.ReleasedIndex)

@@ -46,7 +46,7 @@ func (r *Replica) Read(ctx context.Context, caller *wire.Caller, query func(*que
 	}
 	failures, deadline := make(chan *apierror.Error, 1), time.Now().Add(waiters.Timeout)
 	for {
-		r.waiters.AddWait(ctx, read.Wait, deadline, func(failure *apierror.Error) { failures <- failure })
+		r.waiters.AddWait(ctx, &read.Wait, deadline, func(failure *apierror.Error) { failures <- failure })
 		if failure := <-failures; failure != nil {
 			return failure
 		}
@@ -98,6 +98,7 @@ func (r *Replica) GetStatus() *pb.GetStatusResponse {
 	status.LogArchive = r.logArchiver.GetStatus()
 	if r.checkProcess != nil {
 		status.LeaseCheckCount += r.checkProcess.GetCheckCount(freshness.Lease)
+		status.ConfirmedCheckCount += r.checkProcess.GetCheckCount(freshness.Confirmation)
 		status.QuorumCheckCount += r.checkProcess.GetCheckCount(freshness.QuorumRound)
 	}
 	status.PeakQuotaUtilization = r.GetSummary().GetPeakQuotaUtilization()

@@ -9,6 +9,7 @@ import (
 	"io"
 	"log/slog"
 	"math/rand/v2"
+	"net"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -25,6 +26,7 @@ import (
 	"polaris.example/grantd/internal/protocol/clock"
 	"polaris.example/grantd/internal/protocol/membership"
 	"polaris.example/grantd/internal/replica/auditarchive"
+	"polaris.example/grantd/internal/replica/confirmers"
 	"polaris.example/grantd/internal/replica/logarchive"
 	"polaris.example/grantd/internal/replica/peer"
 	"polaris.example/grantd/internal/replica/resources"
@@ -67,6 +69,7 @@ type CheckProcess interface {
 	ShareView(view *protocol.View, clocks witness.ClockMapping)
 	ShareRoundRequests(flush func()) *check.RoundRequests
 	GetCheckCount(kind freshness.ProofKind) uint64
+	PassConfirmationChannel(ctx context.Context, channel peer.ConfirmationChannel, socket net.Conn)
 }
 
 // Replica runs a Node on real clocks, sockets and disks. It is safe for concurrent use.
@@ -80,6 +83,9 @@ type Replica struct {
 	logArchiver  *logarchive.Archiver
 	checkProcess CheckProcess
 	peerStatuses peerStatusExchange
+	config       protocol.Config
+	// confirmers is nil before StartConfirmations.
+	confirmers atomic.Pointer[confirmers.Endpoint]
 	// resourceStatus is nil until the first measurement.
 	resourceStatus atomic.Pointer[pb.ResourceStatus]
 
@@ -129,12 +135,14 @@ func Start(options Options) (*Replica, error) {
 	}
 
 	r := &Replica{witness: options.Witness, markFile: options.MarkFile, disk: disk, logger: options.Logger, archive: options.Archive}
+	r.config = options.Config
 	r.ctx, r.cancel = context.WithCancelCause(context.Background())
 	r.waiters = waiters.NewSet(func() check.WaitState { return r.node.GetView().GetWaitState() }, r.requestRound)
 	// Messages that arrive before the Node exists wait here.
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	peerOptions := options.Peer
+	peerOptions.Zone, peerOptions.ServeConfirmations = options.Zone, r.serveConfirmations
 	peerOptions.ClusterID, peerOptions.Node, peerOptions.Logger = options.ClusterID, options.Node, options.Logger
 	peerOptions.ServeTransfer = r.serveTransfer
 	peerOptions.DeliverExit = func(notice *wire.ExitNotice) { r.runEvent(func() { r.node.ObserveExit(notice) }) }

@@ -116,6 +116,9 @@ func (s *CheckServer) setBackend(backend CheckBackend) {
 // GetTrustStore returns nil for a server without TLS.
 func (s *CheckServer) GetTrustStore() *authn.TrustStore { return s.authenticator.Trust }
 
+// GetLoops returns the event loops that answer the server's checks.
+func (s *CheckServer) GetLoops() *eventloop.Group { return s.loops }
+
 // WaitForLoops returns once every event loop has shown that it does not hang.
 func (s *CheckServer) WaitForLoops() { s.loops.WaitForLoops() }
 

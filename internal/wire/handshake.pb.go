@@ -36,6 +36,8 @@ const (
 	Hello_EXIT Hello_Channel = 5
 	// A transfer of the listener's status, which ends no other transfer.
 	Hello_STATUS Hello_Channel = 6
+	// The dialer's requests for confirmations, and their replies. They travel outside TLS, under a key that is exported from it.
+	Hello_CONFIRMATION Hello_Channel = 7
 )
 
 // Enum value maps for Hello_Channel.
@@ -48,6 +50,7 @@ var (
 		4: "AUDIT",
 		5: "EXIT",
 		6: "STATUS",
+		7: "CONFIRMATION",
 	}
 	Hello_Channel_value = map[string]int32{
 		"CHANNEL_UNSPECIFIED": 0,
@@ -57,6 +60,7 @@ var (
 		"AUDIT":               4,
 		"EXIT":                5,
 		"STATUS":              6,
+		"CONFIRMATION":        7,
 	}
 )
 
@@ -194,7 +198,9 @@ func (x *Hello) GetExitToken() []byte {
 type HelloReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Why the connection is refused; empty if it is accepted.
-	Refusal       string `protobuf:"bytes,1,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	Refusal string `protobuf:"bytes,1,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	// The zone in the listener's configuration, if it accepts the connection.
+	Zone          string `protobuf:"bytes,2,opt,name=zone,proto3" json:"zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -236,11 +242,18 @@ func (x *HelloReply) GetRefusal() string {
 	return ""
 }
 
+func (x *HelloReply) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
 var File_grantd_wire_v1_handshake_proto protoreflect.FileDescriptor
 
 const file_grantd_wire_v1_handshake_proto_rawDesc = "" +
 	"\n" +
-	"\x1egrantd/wire/v1/handshake.proto\x12\x0egrantd.wire.v1\x1a\x19grantd/wire/v1/peer.proto\"\xc3\x03\n" +
+	"\x1egrantd/wire/v1/handshake.proto\x12\x0egrantd.wire.v1\x1a\x19grantd/wire/v1/peer.proto\"\xd6\x03\n" +
 	"\x05Hello\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -251,7 +264,7 @@ const file_grantd_wire_v1_handshake_proto_rawDesc = "" +
 	"\x10transfer_request\x18\x06 \x01(\v2\x1f.grantd.wire.v1.TransferRequestR\x0ftransferRequest\x12)\n" +
 	"\x10exit_incarnation\x18\a \x01(\x06R\x0fexitIncarnation\x12\x1d\n" +
 	"\n" +
-	"exit_token\x18\b \x01(\fR\texitToken\"o\n" +
+	"exit_token\x18\b \x01(\fR\texitToken\"\x81\x01\n" +
 	"\aChannel\x12\x17\n" +
 	"\x13CHANNEL_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aCONTROL\x10\x01\x12\x0f\n" +
@@ -260,10 +273,12 @@ const file_grantd_wire_v1_handshake_proto_rawDesc = "" +
 	"\x05AUDIT\x10\x04\x12\b\n" +
 	"\x04EXIT\x10\x05\x12\n" +
 	"\n" +
-	"\x06STATUS\x10\x06\"&\n" +
+	"\x06STATUS\x10\x06\x12\x10\n" +
+	"\fCONFIRMATION\x10\a\":\n" +
 	"\n" +
 	"HelloReply\x12\x18\n" +
-	"\arefusal\x18\x01 \x01(\tR\arefusalB&Z$polaris.example/grantd/internal/wireb\x06proto3"
+	"\arefusal\x18\x01 \x01(\tR\arefusal\x12\x12\n" +
+	"\x04zone\x18\x02 \x01(\tR\x04zoneB&Z$polaris.example/grantd/internal/wireb\x06proto3"
 
 var (
 	file_grantd_wire_v1_handshake_proto_rawDescOnce sync.Once

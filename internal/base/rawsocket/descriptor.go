@@ -3,6 +3,10 @@
 package rawsocket
 
 import (
+	"errors"
+	"fmt"
+	"io"
+	"syscall"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -40,4 +44,22 @@ func transferOnce(systemCall uintptr, descriptor int, buffer []byte, flags uintp
 		return 0, errno
 	}
 	return int(byteCount), nil
+}
+
+// DetachDescriptor replaces socket with a descriptor that Go's poller does not watch. It closes socket unless it fails.
+func DetachDescriptor(socket io.Closer) (duplicate int, err error) {
+	source, hasDescriptor := socket.(syscall.Conn)
+	if !hasDescriptor {
+		return -1, fmt.Errorf("a connection of type %T has no file descriptor", socket)
+	}
+	raw, err := source.SyscallConn()
+	if err != nil {
+		return -1, err
+	}
+	controlError := raw.Control(func(descriptor uintptr) { duplicate, err = unix.FcntlInt(descriptor, unix.F_DUPFD_CLOEXEC, 0) })
+	if err := errors.Join(controlError, err); err != nil {
+		return -1, err
+	}
+	_ = socket.Close() // The duplicate keeps the socket open.
+	return duplicate, nil
 }

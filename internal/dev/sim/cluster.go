@@ -49,6 +49,9 @@ type Options struct {
 	CheckReplicaCount int
 	// VoterCount is at most 6. 0 selects model.DefaultVoterCount.
 	VoterCount int
+	// ConfirmerCount is confirmer_count. Each node has a zone of its own, unless ZoneByNode has one for it.
+	ConfirmerCount int
+	ZoneByNode     map[string]string
 	// CallersMayFreeze omits the declaration independent_callers.
 	CallersMayFreeze bool
 	// RetainLog keeps the production log size. Otherwise the log is tiny, so that transfers are frequent.

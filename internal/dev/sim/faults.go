@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -285,7 +286,7 @@ func withWitnessFault(draw func(*cluster) witness.Fault) func(*machine) func() {
 // hypervisor can. Afterwards the witness is behind until it is corrected.
 func freezeMachine(m *machine) func() {
 	c, p := m.cluster, m.process
-	if !c.options.MayFreeze || p == nil || p.paused || !m.hasRunningCallerClock() {
+	if !c.options.MayFreeze || p == nil || p.paused || !m.hasRunningCallerClock() || !c.canFreezeTogether(m) {
 		return nil
 	}
 	repairClocks := withClockFault(func(m *machine) {
@@ -296,7 +297,9 @@ func freezeMachine(m *machine) func() {
 		return nil
 	}
 	frozenAt := c.now
+	m.faultyUntil = math.MaxInt64
 	return func() {
+		m.faultyUntil = c.now + freezeRecoveryDuration
 		m.startTimebases()
 		m.setWitnessFault(witness.Fault{Offset: frozenAt - c.now})
 		p.resumeExecution()

@@ -53,6 +53,8 @@ type machine struct {
 	hostClock clock.LinearClock
 	witness   witnessState
 	process   *process
+	// faultyUntil is when its last freeze stops counting toward confirmer_count.
+	faultyUntil time.Duration
 }
 
 func newMachine(c *cluster, node *pb.Node) *machine {
@@ -150,6 +152,7 @@ func (m *machine) getStatus() *pb.GetStatusResponse {
 	}
 	status := m.process.node.GetStatus()
 	status.LeaseCheckCount += m.process.child.counts[freshness.Lease].Load()
+	status.ConfirmedCheckCount += m.process.child.counts[freshness.Confirmation].Load()
 	status.QuorumCheckCount += m.process.child.counts[freshness.QuorumRound].Load()
 	return status
 }

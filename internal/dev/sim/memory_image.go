@@ -88,7 +88,7 @@ func resumeImageBehindPartition(m *machine) func() {
 	isUnsuitable := func(image *machine) bool {
 		return !image.isReady() || image.process.paused || !image.hasRunningCallerClock() || image.hasVMClock()
 	}
-	if slices.ContainsFunc(images, isUnsuitable) {
+	if slices.ContainsFunc(images, isUnsuitable) || !c.canFreezeTogether(images...) {
 		return nil
 	}
 	isolateStaleNodes := func() { c.network.partitionMachines(staleNodes, slices.Concat(outside, images)) }

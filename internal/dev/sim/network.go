@@ -19,6 +19,8 @@ type network struct {
 	lastArrival map[link]time.Duration
 	// intercept, if set, sees each message first, and reports whether it takes the message off the network.
 	intercept func(path link, envelope *wire.Envelope) bool
+	// interceptConfirmation does the same for confirmations. It may call deliver later.
+	interceptConfirmation func(path link, isReply bool, deliver func()) bool
 }
 
 func newNetwork(c *cluster) network {

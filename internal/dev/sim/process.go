@@ -57,10 +57,11 @@ type process struct {
 	onClockRead func() clock.Reading
 
 	// calls wait for a later View.
-	calls       []*call
-	streams     [streamCount]clock.CallerTimebase
-	checkedView *protocol.View
-	child       checkProcess
+	calls         []*call
+	streams       [streamCount]clock.CallerTimebase
+	checkedView   *protocol.View
+	child         checkProcess
+	confirmations confirmationEndpoint
 
 	// feeds are the streams of agents. The timer of the offers starts with the first.
 	feeds      []*feedStream
@@ -114,6 +115,7 @@ func (m *machine) startProcess() {
 			HasIndependentCallers: !c.options.CallersMayFreeze,
 			MayFreeze:             c.options.MayFreeze, DisableLeases: c.options.DisableLeases, MaxUncertainty: maxUncertainty, Logger: logger,
 			MaxFloorAge: c.options.MaxFloorAge, HasGenerationCounter: m.hasVMClock(),
+			Zone: c.getZone(m.name), ConfirmerCount: c.options.ConfirmerCount,
 			SnapshotsNeverRestored: !c.options.MayRestoreSnapshots, SavedMarkBeyondRestore: c.options.MarkBeyondRestore,
 		},
 		Environment: p, Disk: disk, Incarnation: incarnation, Mark: m.witness.mark, SavedMark: m.savedMark.SavedMark,
@@ -121,6 +123,7 @@ func (m *machine) startProcess() {
 		NewSyncGuard: c.newSyncGuard,
 	})
 	p.startCheckProcess()
+	p.startConfirmations()
 	p.runPeriodically(protocol.TickInterval, p.node.Tick)
 	p.runPeriodically(pollInterval, func() {
 		if poll := m.pollWitness(); poll.Observation != nil {
@@ -177,6 +180,11 @@ func (p *process) observeView() {
 	p.cluster.verifySubleases(p.name, view.GetReleasedIndex())
 	p.checkedView = view
 	p.awaitsSwap = p.awaitsSwap && !p.isReady()
+	p.resumeCalls()
+}
+
+// resumeCalls schedules the next attempt of each call whose wait is over.
+func (p *process) resumeCalls() {
 	calls := p.calls
 	p.calls = nil
 	for _, waiting := range calls {
@@ -191,10 +199,15 @@ func (p *process) runCall(current *call) {
 	case p.paused && (!current.isInCheckProcess || !p.child.ignoresPause || current.wait.NeedsReplica()):
 		p.backlog = append(p.backlog, func() { p.cluster.scheduleEvent(0, func() { p.runCall(current) }) })
 	case !current.attempt() && p.isAlive():
+		p.confirmations.joinRound(current)
 		p.waitForView(current)
-		if p.node.RequestRound(current.wait.GetRound()) {
-			p.postEvent(func() {})
-		}
+		p.requestRound(current)
+	}
+}
+
+func (p *process) requestRound(waiting *call) {
+	if p.node.RequestRound(waiting.wait.GetRequiredRound(&p.confirmations.result)) {
+		p.postEvent(func() {})
 	}
 }
 
@@ -203,7 +216,7 @@ func (p *process) waitForView(waiting *call) {
 	if waiting.isInCheckProcess {
 		state = p.child.shared.GetWaitState()
 	}
-	if waiting.wait.IsOver(state) {
+	if waiting.wait.ObserveConfirmation(&p.confirmations.result); waiting.wait.IsOver(state) {
 		p.cluster.scheduleEvent(p.cluster.drawDuration(0, 100*time.Microsecond), func() { p.runCall(waiting) })
 	} else {
 		p.calls = append(p.calls, waiting)

@@ -34,7 +34,8 @@ const (
 // checkProcessSettings is the standard input of a check process. It reads no configuration
 // file, because that may have changed since the replica started.
 type checkProcessSettings struct {
-	Node                           string
+	Node, Zone                     string
+	ConfirmerCount                 int
 	CAFile, CertFile, KeyFile      string
 	OIDC                           *config.OIDC
 	DataDirectory                  string
@@ -63,6 +64,7 @@ func newCheckProcessRunner(
 	r := &checkProcessRunner{Host: host, logOutput: options.LogOutput, settings: checkProcessSettings{
 		Node: settings.Node, CAFile: settings.CAFile, CertFile: settings.ServerCertFile, KeyFile: settings.ServerKeyFile,
 		OIDC: settings.OIDC, DataDirectory: settings.DataDirectory, DecisionLogFile: settings.DecisionLogFile,
+		Zone: settings.Zone, ConfirmerCount: settings.ConfirmerCount,
 	}}
 	r.settings.VMClockFile, r.settings.VMGeneration = generation.GetOrigin()
 	if options.ProfileSocket != "" {
@@ -154,6 +156,9 @@ func RunCheckProcess(ctx context.Context, input io.Reader, logOutput io.Writer) 
 	}
 	checkServer, err := server.NewCheckServer(process.Backend, options)
 	if err != nil {
+		return err
+	}
+	if err := process.StartConfirmations(settings.Zone, settings.ConfirmerCount, checkServer.GetLoops()); err != nil {
 		return err
 	}
 	if err := process.ReportStart(checkServer.Checks.Metrics, checkServer.GetTrustStore(), checkServer.WaitForLoops); err != nil {

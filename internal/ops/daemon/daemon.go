@@ -154,7 +154,7 @@ func RunReplica(ctx context.Context, options ReplicaOptions) (err error) {
 			ClusterID: settings.ClusterID, Node: settings.Node, Nodes: settings.GetNodes(), Admins: settings.Admins,
 			HasIndependentCallers: settings.IndependentCallers,
 			MayFreeze:             settings.HostClock == config.HostClockMayFreeze, DisableLeases: settings.DisableLeases,
-			NodesAsOf: settings.NodesAsOf, TrustRecord: trustRecord,
+			NodesAsOf: settings.NodesAsOf, TrustRecord: trustRecord, Zone: settings.Zone, ConfirmerCount: settings.ConfirmerCount,
 			SnapshotsNeverRestored: settings.MaxUnconfirmedOutage != nil, SavedMarkBeyondRestore: settings.SavedMarkBeyondRestore,
 			MaxUncertainty: time.Duration(settings.MaxClockUncertainty), MaxFloorAge: settings.GetMaxUnconfirmedOutage(), Logger: logger,
 			HasGenerationCounter: generation != nil,
@@ -248,6 +248,9 @@ func serveAPI(
 	registry.RegisterAdapters(api)
 	if source, isReplica := backend.(*replica.Replica); isReplica {
 		api.SetPublisher(source.NewPublisher())
+		if err := source.StartConfirmations(api.GetLoops()); err != nil {
+			return err
+		}
 	}
 	if err := startSCIM(ctx, api, backend, settings.SCIM, logger); err != nil {
 		return err

@@ -35,12 +35,13 @@ func (v *View) tryChecks(
 	counts *freshness.Counts,
 ) bool {
 	batch.Wait.startAttempt(v)
-	before, failure := v.getProof(batch, readClocks())
+	now := readClocks()
+	before, failure := v.getProof(batch, now)
 	if failure != nil {
 		return batch.Fail(failure)
 	}
 	if before.Kind == freshness.NoProof {
-		batch.Wait.round = batch.Wait.arrival.firstRound
+		batch.Wait.awaitProof(v.canUseConfirmers(now) && batch.hasConfirmableCheck())
 		return batch.CountUndecided() == 0
 	}
 	rights, failure = v.authorizeCaller(batch, &before, rights)

@@ -14,14 +14,20 @@ import (
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/protocol/check/freshness"
 	"polaris.example/grantd/internal/protocol/clock"
+	"polaris.example/grantd/internal/protocol/confirmation"
 )
 
 func (c *Check) acceptsProof(p *freshness.Proof) bool {
 	return p.Kind == freshness.QuorumRound || p.Kind != freshness.NoProof && !c.Quorum
 }
 
-// arrival records which rounds were sent after a call arrived.
-type arrival struct{ firstRound uint64 }
+// arrival records what is known to have happened after a call arrived.
+type arrival struct {
+	// firstRound is the first lease round that was sent after it.
+	firstRound uint64
+	// confirmation is a refusal until the confirmers have answered a request that was sent after it.
+	confirmation confirmation.Reply
+}
 
 func (a *arrival) observeView(view *View) {
 	if a.firstRound == 0 {
@@ -40,6 +46,9 @@ func (v *View) selectProofKind(
 	}
 	if isUsable, unobserved := v.evaluateLease(stamp, now); isUsable {
 		return freshness.Lease, unobserved
+	}
+	if v.acceptsConfirmation(&arrived.confirmation, now) {
+		return freshness.Confirmation, 0
 	}
 	return freshness.NoProof, 0
 }
@@ -66,6 +75,10 @@ func (v *View) getProof(batch *Batch, now clock.Reading) (freshness.Proof, *apie
 	horizon := model.Horizon{Index: v.ReadIndex, Floor: v.Floor}
 	if kind == freshness.QuorumRound {
 		horizon.Index = max(horizon.Index, v.RoundBarrierIndex)
+	}
+	if confirmed := &batch.Wait.arrival.confirmation; kind == freshness.Confirmation {
+		horizon.Index = max(horizon.Index, confirmed.ReadIndex)
+		interval = coverConfirmation(interval, confirmed, v.Floor)
 	}
 	return freshness.Proof{
 		Kind:           kind,

@@ -31,7 +31,7 @@ func TestQuorumRoundDecidesAtItsBarrier(t *testing.T) {
 	} {
 		view := newLeasedView()
 		view.MayFreeze = test.mayFreeze
-		proof, failure := view.getProof(&Batch{Wait: Wait{arrival: arrival{test.firstRound}}}, clock.Reading{})
+		proof, failure := view.getProof(&Batch{Wait: Wait{arrival: arrival{firstRound: test.firstRound}}}, clock.Reading{})
 		testutil.RequireEqual(t, "failure", failure, nil)
 		testutil.RequireEqual(t, "kind of the proof", proof.Kind, test.expectedKind)
 		testutil.RequireEqual(t, "index of the proof", proof.Horizon.Index, test.expectedIndex)

@@ -38,22 +38,18 @@ func (c *Checker) TryRead(read *Read) bool {
 		wait.ignoresClock = true
 		now := c.readClocks()
 		// After a freeze, only evidence from a round after the arrival yields an interval that contains true time.
-		if kind, _ := view.selectProofKind(
-			wait.arrival,
-			&clock.Stamp{},
-			now,
-		); kind == freshness.NoProof ||
-			kind == freshness.Lease && view.ClockFailure != nil {
-			wait.round = wait.arrival.firstRound
+		kind, _ := view.selectProofKind(wait.arrival, &clock.Stamp{}, now)
+		if kind == freshness.NoProof || kind != freshness.QuorumRound && view.ClockFailure != nil {
+			wait.awaitProof(view.canUseConfirmers(now) && view.ClockFailure == nil)
 			return false
 		}
 		read.isExecuted = true
-		read.Err = read.executeQuery(view, now)
+		read.Err = read.executeQuery(view, kind, now)
 	}
 	return read.isExecuted && view.ReleasedIndex >= read.Wait.index
 }
 
-func (r *Read) executeQuery(view *View, now clock.Reading) error {
+func (r *Read) executeQuery(view *View, kind freshness.ProofKind, now clock.Reading) error {
 	reader, err := view.Machine.NewReader()
 	if err != nil {
 		return apierror.New(apierror.Recovering, "the state is being replaced: %v", err)
@@ -62,6 +58,9 @@ func (r *Read) executeQuery(view *View, now clock.Reading) error {
 	summary := reader.GetSummary()
 	interval, failure := view.Estimate.GetInterval(now, 0, summary.Floor)
 	if failure == nil && view.ClockFailure == nil {
+		if kind == freshness.Confirmation {
+			interval = coverConfirmation(interval, &r.Wait.arrival.confirmation, summary.Floor)
+		}
 		failure = summary.Access.Authenticate(r.Caller, interval)
 	} else {
 		interval = model.Interval{Earliest: summary.Floor, Latest: model.MaxTime}

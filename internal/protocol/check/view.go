@@ -40,9 +40,11 @@ type View struct {
 // ProofState is the part of a View that holds no address.
 type ProofState struct {
 	// LoadedIndex is the lowest index as of which CheckIndex can answer. Checks under a lease are decided as of ReadIndex.
-	// max(LoadedIndex, ReleasedIndex) <= ReadIndex <= the applied index.
-	LoadedIndex, ReleasedIndex, ReadIndex uint64
-	Floor                                 model.Time
+	// max(LoadedIndex, ReleasedIndex) <= ReadIndex <= AppliedIndex.
+	LoadedIndex, ReleasedIndex, ReadIndex, AppliedIndex uint64
+	// HistoryID identifies the log that these indexes refer to.
+	HistoryID uint64
+	Floor     model.Time
 	// MaxFinalExpiry is the latest expiry that no renewal after ReleasedIndex can extend.
 	MaxFinalExpiry model.Time
 
@@ -57,6 +59,8 @@ type ProofState struct {
 	MayFreeze bool
 	// HasIndependentCallers is true if a caller timebase can be trusted to end it.
 	HasIndependentCallers bool
+	// HasConfirmers is true if the settings let other replicas of the site confirm it.
+	HasConfirmers bool
 
 	// accessGeneration is positive, and rises whenever the newest access policy may have changed.
 	accessGeneration uint64

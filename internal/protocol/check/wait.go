@@ -8,6 +8,10 @@ type Wait struct {
 	// round, if nonzero, must be proven. If ignoresClock, a clock failure does not end the wait.
 	round        uint64
 	ignoresClock bool
+	// If awaitsConfirmation, a confirmation whose index is applied ends the wait for round too.
+	// confirmationRound is the round of confirmation.Asker that the call has joined, until that is answered.
+	awaitsConfirmation bool
+	confirmationRound  uint64
 	// index, if nonzero, must be released.
 	index uint64
 
@@ -19,19 +23,25 @@ type WaitState struct {
 	// HasRefusal is true if the replica can decide nothing, and HasFailure if it can decide no check.
 	HasRefusal, HasFailure     bool
 	ProvenRound, ReleasedIndex uint64
+	// AppliedIndex is 0 at a replica without confirmers, where no call waits for it.
+	AppliedIndex uint64
 }
 
 // GetWaitState returns the WaitState of v.
 func (v *View) GetWaitState() WaitState {
-	return WaitState{
+	state := WaitState{
 		HasRefusal: v.Refusal != nil, HasFailure: v.GetFailure() != nil, ProvenRound: v.GetProvenRound(), ReleasedIndex: v.ReleasedIndex,
 	}
+	if v.HasConfirmers {
+		state.AppliedIndex = v.AppliedIndex
+	}
+	return state
 }
 
 // IsOver reports whether a new attempt on a View with state would make progress.
 func (w *Wait) IsOver(state WaitState) bool {
 	return state.HasRefusal || state.HasFailure && !w.ignoresClock || w.round == 0 && w.index == 0 ||
-		w.round != 0 && state.ProvenRound >= w.round || w.index != 0 && state.ReleasedIndex >= w.index
+		w.round != 0 && state.ProvenRound >= w.round || w.index != 0 && state.ReleasedIndex >= w.index || w.isConfirmed(state.AppliedIndex)
 }
 
 // GetRound returns the round to pass to Checker.RequestRound, or 0.

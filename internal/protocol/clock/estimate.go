@@ -61,6 +61,9 @@ func (e *Estimate) GetInterval(now Reading, unobserved time.Duration, floor mode
 	return interval, nil
 }
 
+// GetMaxUncertainty returns the width of the widest interval with which the replica decides.
+func (e *Estimate) GetMaxUncertainty() time.Duration { return e.maxUncertainty }
+
 // GetError returns the reason why e has no interval at any time, or nil.
 func (e *Estimate) GetError() *apierror.Error { return e.err }
 

@@ -19,6 +19,8 @@ type connection struct {
 	// Set by the handshake.
 	node string
 	key  []byte
+	// zone is set only at the dialer.
+	zone string
 	// wroteMessage makes the next heartbeat unnecessary.
 	wroteMessage atomic.Bool
 	// served is closed when an inbound connection's handler has returned.

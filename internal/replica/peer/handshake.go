@@ -107,6 +107,7 @@ func (t *Transport) sendHello(c *connection, hello *wire.Hello) error {
 	if reply.Refusal != "" {
 		return fmt.Errorf("node %q refused the connection: %s", hello.ToNode, reply.Refusal)
 	}
+	c.zone = reply.Zone
 	return nil
 }
 
@@ -122,7 +123,7 @@ func (t *Transport) receiveHello(c *connection) (*wire.Hello, error) {
 		_ = writeHandshakeMessage(c, &wire.HelloReply{Refusal: err.Error()}) // the refusal is the error to report
 		return hello, err
 	}
-	if err := writeHandshakeMessage(c, &wire.HelloReply{}); err != nil {
+	if err := writeHandshakeMessage(c, &wire.HelloReply{Zone: t.options.Zone}); err != nil {
 		return nil, err
 	}
 	return hello, nil
@@ -140,6 +141,7 @@ func (t *Transport) checkHello(c *connection, hello *wire.Hello) error {
 		return fmt.Errorf("cluster ID is %q, expected %q", hello.ClusterId, t.options.ClusterID)
 	case hello.ToNode != t.options.Node:
 		return fmt.Errorf("the connection is for node %q, but reached node %q", hello.ToNode, t.options.Node)
+	case hello.Channel == wire.Hello_CONFIRMATION && t.options.ServeConfirmations != nil:
 	case hello.Channel < wire.Hello_CONTROL || hello.Channel > wire.Hello_STATUS:
 		return fmt.Errorf("channel %d is unknown", hello.Channel)
 	case hello.Channel == wire.Hello_EXIT:

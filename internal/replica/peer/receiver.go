@@ -68,6 +68,10 @@ func (t *Transport) logRefusal(c *connection, hello *wire.Hello, err error) {
 }
 
 func (t *Transport) serveConnection(c *connection, hello *wire.Hello) error {
+	if hello.Channel == wire.Hello_CONFIRMATION {
+		// A node has one for each of its processes, so a new one supersedes none.
+		return c.leaveTLS(false, t.options.ServeConfirmations)
+	}
 	key := inboundKey{c.node, hello.Channel}
 	defer t.deactivateInbound(key, c)
 	if hello.Channel >= wire.Hello_TRANSFER {

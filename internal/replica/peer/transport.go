@@ -68,6 +68,9 @@ type Options struct {
 	DeliverExit func(*wire.ExitNotice)
 	// ServeTransfer writes the answer to a request. Its error is reported to the requester.
 	ServeTransfer func(writer io.Writer, request *wire.TransferRequest) error
+	// Zone is stated to each dialer, and ServeConfirmations takes the confirmation channels that they open.
+	Zone               string
+	ServeConfirmations ServeConfirmations
 }
 
 // Transport is one node's connections. It is safe for concurrent use.
@@ -96,9 +99,9 @@ type remote struct {
 	ctx    context.Context // ends when the node is removed
 	cancel context.CancelFunc
 	// Guarded by Transport.mutex.
-	address string
-	keys    [][]byte
-	isVoter bool
+	address, site string
+	keys          [][]byte
+	isVoter       bool
 
 	// connectsVoters is false if this node or the remote one is a check replica.
 	connectsVoters atomic.Bool
@@ -149,7 +152,7 @@ func (t *Transport) SetNodes(nodes []*pb.Node) {
 			r = t.startRemote(node.Name)
 		}
 		r.address, r.keys = cmp.Or(t.options.AddressOverrides[node.Name], node.PeerAddress), node.PeerKeys
-		r.isVoter = node.Voter
+		r.isVoter, r.site = node.Voter, node.Site
 		r.connectsVoters.Store(node.Voter && !isCheckReplica)
 		remotes[node.Name] = r
 	}

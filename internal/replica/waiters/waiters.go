@@ -6,12 +6,14 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/codes"
 
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/protocol/check"
+	"polaris.example/grantd/internal/protocol/confirmation"
 )
 
 // Timeout bounds the waits of one check or read. It covers an election followed by the expiry of a dead holder's leases.
@@ -31,9 +33,12 @@ var (
 type Set struct {
 	getState     func() check.WaitState
 	requestRound func(round uint64)
+	// joinConfirmation is nil before UseConfirmers.
+	joinConfirmation atomic.Pointer[func() uint64]
 
-	mutex   sync.Mutex
-	waiters []*waiter
+	mutex        sync.Mutex
+	waiters      []*waiter
+	confirmation confirmation.Result
 	// If isCompared, no wait is over in comparedState.
 	comparedState check.WaitState
 	isCompared    bool
@@ -44,7 +49,7 @@ type Set struct {
 
 type waiter struct {
 	ctx      context.Context
-	wait     check.Wait
+	wait     *check.Wait
 	deadline time.Time
 	onEnd    func(*apierror.Error)
 }
@@ -59,7 +64,7 @@ func (s *Set) WaitForChecks(ctx context.Context, batch *check.Batch, resume func
 	if batch.WaitDeadline.IsZero() {
 		batch.WaitDeadline = time.Now().Add(Timeout)
 	}
-	s.AddWait(ctx, batch.Wait, batch.WaitDeadline, func(failure *apierror.Error) {
+	s.AddWait(ctx, &batch.Wait, batch.WaitDeadline, func(failure *apierror.Error) {
 		if failure != nil {
 			batch.Fail(failure)
 		}
@@ -68,13 +73,18 @@ func (s *Set) WaitForChecks(ctx context.Context, batch *check.Batch, resume func
 }
 
 // AddWait calls onEnd once, with nil if wait is over before deadline and the end of ctx. onEnd must not block.
-func (s *Set) AddWait(ctx context.Context, wait check.Wait, deadline time.Time, onEnd func(*apierror.Error)) {
+// The Set owns wait until then, and stores the call's confirmation in it.
+func (s *Set) AddWait(ctx context.Context, wait *check.Wait, deadline time.Time, onEnd func(*apierror.Error)) {
 	if callDeadline, hasDeadline := ctx.Deadline(); hasDeadline && callDeadline.Before(deadline) {
 		deadline = callDeadline
 	}
+	if join := s.joinConfirmation.Load(); join != nil && wait.AwaitsConfirmation() {
+		wait.JoinConfirmation((*join)())
+	}
 	s.mutex.Lock()
 	state := s.getState()
-	isOver := wait.IsOver(state)
+	wait.ObserveConfirmation(&s.confirmation)
+	isOver, round := wait.IsOver(state), wait.GetRequiredRound(&s.confirmation)
 	if !isOver {
 		s.isCompared = s.isCompared && state == s.comparedState
 		s.appendWaiter(&waiter{ctx: ctx, wait: wait, deadline: deadline, onEnd: onEnd})
@@ -83,8 +93,32 @@ func (s *Set) AddWait(ctx context.Context, wait check.Wait, deadline time.Time, 
 	if isOver {
 		onEnd(nil)
 	} else {
-		s.requestRound(wait.GetRound())
+		s.requestRound(round)
 	}
+}
+
+// UseConfirmers makes each later call that a confirmation can serve call joinRound, which is confirmation.Asker.JoinRound.
+func (s *Set) UseConfirmers(joinRound func() uint64) { s.joinConfirmation.Store(&joinRound) }
+
+// SetConfirmation passes the latest result of that Asker to the waiting calls. If it lacks confirmers, they get a quorum round.
+func (s *Set) SetConfirmation(result confirmation.Result) {
+	var round uint64
+	s.mutex.Lock()
+	s.confirmation = result
+	state := s.getState()
+	finished := s.takeWaiters(func(w *waiter) bool {
+		if w.wait.ObserveConfirmation(&result); w.wait.IsOver(state) {
+			return true
+		}
+		round = max(round, w.wait.GetRequiredRound(&result))
+		return false
+	})
+	s.comparedState, s.isCompared = state, true
+	s.mutex.Unlock()
+	for _, w := range finished {
+		w.onEnd(nil)
+	}
+	s.requestRound(round)
 }
 
 // appendWaiter needs the mutex.

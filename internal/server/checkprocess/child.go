@@ -132,6 +132,7 @@ func (c *child) passFiles(ctx context.Context) error {
 	if _, err := c.passedFiles.Read(make([]byte, 1)); err != nil {
 		return fmt.Errorf("wait for its start: %w", err)
 	}
+	c.host.started.Store(&startedChild{lifetime: ctx, passedFiles: c.passedFiles})
 	for {
 		select {
 		case <-ctx.Done():

@@ -31,6 +31,8 @@ type Host struct {
 	failure *apierror.Error
 	// signals leads to the latest child. It is set before that child starts.
 	signals atomic.Pointer[net.UnixConn]
+	// started is the latest child that has reported its start.
+	started atomic.Pointer[startedChild]
 
 	currentIndex atomic.Pointer[numberedIndex]
 	// indexChanges has capacity 1.

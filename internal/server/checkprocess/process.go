@@ -13,6 +13,7 @@ import (
 
 	"polaris.example/grantd/internal/base/rawsocket"
 	"polaris.example/grantd/internal/base/sharedmemory"
+	"polaris.example/grantd/internal/replica/confirmers"
 	"polaris.example/grantd/internal/replica/hostclock"
 	"polaris.example/grantd/internal/server/authn"
 	"polaris.example/grantd/internal/server/metrics"
@@ -24,6 +25,7 @@ type Process struct {
 	Backend     *Backend
 	passedFiles *net.UnixConn
 	childCalls  net.Conn
+	confirmers  *confirmers.Endpoint
 	packet      [1 + authn.MaxPassedBytes]byte
 }
 
@@ -70,6 +72,8 @@ func (p *Process) Accept() (net.Conn, error) {
 			if err := p.openIndex(binary.NativeEndian.Uint64(packet[1:]), files); err != nil {
 				return nil, err
 			}
+		case len(files) > 0 && packet[0] == packetConfirmationChannel:
+			p.openConfirmationChannel(packet[1:], files[0])
 		case len(files) > 0:
 			// Without a free descriptor the connection is lost, and its client opens another.
 			if socket, err := openConnection(files[0]); err == nil {

@@ -2,9 +2,10 @@
 // and no Go scheduler with storage, queries and writes. journal/decisions/check-process.md has the reasons and the measurements.
 //
 // The Host, in the replica, passes the child each socket whose ClientHello offers the direct stream. The Backend, in
-// the child, reads the replica's view and check index from shared memory. It decides checks under leases and
-// quorum rounds, and does all of their waiting. It forwards an attempt to the Host only if the check is expensive, or
-// the child lacks the caller's rights or the index. It never talks to another node, and has no state that must survive it.
+// the child, reads the replica's view and check index from shared memory. It decides checks under leases, confirmations
+// and quorum rounds, and does all of their waiting. It forwards an attempt to the Host only if the check is expensive, or
+// the child lacks the caller's rights or the index. It talks to other nodes only on the confirmation channels
+// that the replica passes, and has no state that must survive it.
 //
 // These rules keep its answers linearizable, and spec/checkprocess.pml shows that each is needed:
 //
@@ -56,6 +57,8 @@ const (
 	packetIndex byte = iota
 	// packetConnection is followed by the bytes that were read from its socket.
 	packetConnection
+	// packetConfirmationChannel is followed by a peer.ConfirmationChannel as JSON.
+	packetConfirmationChannel
 )
 
 // serviceName is that of the one service on each socket for calls.

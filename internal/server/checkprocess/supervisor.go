@@ -59,7 +59,11 @@ func (h *Host) Run(ctx context.Context, options RunOptions) {
 // reportActivity is check.Pipeline.ReportActivity for the checks of the children. It returns when ctx ends.
 func (h *Host) reportActivity(ctx context.Context, controller *admission.Controller) {
 	for reportedCount := uint64(0); wait.Sleep(ctx, activityInterval) == nil; {
-		if count := h.GetCheckCount(freshness.Lease) + h.GetCheckCount(freshness.QuorumRound); count != reportedCount {
+		var count uint64
+		for kind := range freshness.ProofKindCount {
+			count += h.GetCheckCount(kind)
+		}
+		if count != reportedCount {
 			reportedCount = count
 			controller.ObserveChecks()
 		}

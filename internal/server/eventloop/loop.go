@@ -35,13 +35,17 @@ type loop struct {
 	mutex     sync.Mutex
 	inbox     []task
 	isStopped bool
+	// hasTasks is true while inbox is not empty, and needsWakeup from just before a poll that can block until its end.
+	hasTasks, needsWakeup atomic.Bool
 	// thread is held by the loop's goroutine, and after its end by a late task.
 	thread sync.Mutex
 
 	// The remaining fields belong to the loop's goroutine.
 	isStopping  bool
 	connections map[int32]*Connection
-	scheduler   scheduler
+	// watchers has the event handlers of WatchDescriptor.
+	watchers  map[int32]func(events uint32)
+	scheduler scheduler
 	// now is the time of the last poll or step.
 	now         time.Duration
 	lastEventAt time.Duration
@@ -55,7 +59,9 @@ func newLoop(busyTimeout time.Duration) (*loop, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &loop{poller: p, busyTimeout: busyTimeout, connections: map[int32]*Connection{}, scheduler: newScheduler()}, nil
+	return &loop{
+		poller: p, busyTimeout: busyTimeout, connections: map[int32]*Connection{}, watchers: map[int32]func(uint32){}, scheduler: newScheduler(),
+	}, nil
 }
 
 func (l *loop) runUntilStopped() {
@@ -73,6 +79,7 @@ func (l *loop) runUntilStopped() {
 			l.runTurn()
 		}
 	}
+	l.endWatchers()
 	l.mutex.Lock()
 	l.isStopped = true
 	l.poller.closeDescriptors()
@@ -81,22 +88,25 @@ func (l *loop) runUntilStopped() {
 }
 
 func (l *loop) pollSockets() {
-	timeout := sweepInterval
-	if !l.scheduler.isIdle() {
-		timeout = 0
+	var timeout time.Duration
+	if l.scheduler.isIdle() {
+		// postTask sets hasTasks before it reads needsWakeup, so one of the two threads sees the other's flag.
+		if l.needsWakeup.Store(true); !l.hasTasks.Load() {
+			timeout = sweepInterval
+		}
 	}
 	events := l.poller.waitForEvents(timeout, l.now-l.lastEventAt < l.busyTimeout)
 	l.now = ReadClock()
-	hasTasks := false
+	l.needsWakeup.Store(false)
 	for _, event := range events {
 		if c := l.connections[event.Fd]; c != nil {
 			l.lastEventAt = l.now
 			c.handleEvents(event.Events)
-		} else {
-			hasTasks = true
+		} else if handleEvents := l.watchers[event.Fd]; handleEvents != nil {
+			handleEvents(event.Events)
 		}
 	}
-	if hasTasks {
+	if l.hasTasks.Load() {
 		l.runInbox()
 	}
 }
@@ -138,16 +148,17 @@ func (l *loop) postTask(t task) {
 		}()
 		return
 	}
-	if len(l.inbox) == 0 {
+	l.inbox = append(l.inbox, t)
+	if l.hasTasks.Store(true); l.needsWakeup.Swap(false) {
 		l.poller.wakeUp()
 	}
-	l.inbox = append(l.inbox, t)
 }
 
 func (l *loop) runInbox() {
 	l.mutex.Lock()
 	tasks := l.inbox
 	l.inbox = l.spareInbox
+	l.hasTasks.Store(false)
 	l.mutex.Unlock()
 	for _, t := range tasks {
 		switch c := t.connection; {

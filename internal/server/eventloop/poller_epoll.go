@@ -51,6 +51,10 @@ func (p *poller) addSocket(socket *Socket) error {
 	return p.addDescriptor(socket.descriptor, socketEvents)
 }
 
+func (p *poller) watchDescriptor(descriptor int) error {
+	return p.addDescriptor(descriptor, socketEvents&^unix.EPOLLOUT)
+}
+
 func (p *poller) addDescriptor(descriptor int, events uint32) error {
 	return unix.EpollCtl(p.descriptor, unix.EPOLL_CTL_ADD, descriptor, &unix.EpollEvent{Events: events, Fd: int32(descriptor)})
 }

@@ -3,6 +3,7 @@
 package eventloop
 
 import (
+	"errors"
 	"sync"
 	"time"
 )
@@ -32,6 +33,8 @@ func newPoller() (*poller, error) { return &poller{hasEvents: make(chan struct{}
 func (*poller) closeDescriptors() {}
 
 func (p *poller) addSocket(socket *Socket) error { return socket.setPoller(p) }
+
+func (*poller) watchDescriptor(int) error { return errors.ErrUnsupported }
 
 // removeDescriptor does nothing: no descriptor is used twice, so a late event only wakes the loop.
 func (*poller) removeDescriptor(int) {}

@@ -3,13 +3,10 @@
 package eventloop
 
 import (
-	"errors"
-	"fmt"
 	"io"
 	"net"
 	"os"
 	"sync"
-	"syscall"
 
 	"golang.org/x/sys/unix"
 
@@ -46,25 +43,11 @@ func NewSocket(connection net.Conn) *Socket {
 }
 
 // detachFromRuntime replaces Conn with a descriptor.
-func (s *Socket) detachFromRuntime() error {
+func (s *Socket) detachFromRuntime() (err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	source, hasDescriptor := s.Conn.(syscall.Conn)
-	if !hasDescriptor {
-		return fmt.Errorf("a connection of type %T has no file descriptor", s.Conn)
-	}
-	raw, err := source.SyscallConn()
-	if err != nil {
-		return err
-	}
-	var duplicate int
-	controlError := raw.Control(func(descriptor uintptr) { duplicate, err = unix.FcntlInt(descriptor, unix.F_DUPFD_CLOEXEC, 0) })
-	if err := errors.Join(controlError, err); err != nil {
-		return err
-	}
-	s.descriptor = duplicate
-	_ = s.Conn.Close() // The duplicate keeps the socket open.
-	return nil
+	s.descriptor, err = rawsocket.DetachDescriptor(s.Conn)
+	return err
 }
 
 // attachToRuntime is the inverse of detachFromRuntime.

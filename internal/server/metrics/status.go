@@ -89,7 +89,9 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 	if !status.GetDetailsWithheld() {
 		sendGauge("grants", "Grants in memory, including ended ones that are retained.", float64(status.GetGrantCount()))
 		sendGauge("quota_peak_utilization", "The highest recent usage of any subject's quota, as a fraction.", status.GetPeakQuotaUtilization())
-		for path, count := range map[string]uint64{"lease": status.GetLeaseCheckCount(), "quorum": status.GetQuorumCheckCount()} {
+		for path, count := range map[string]uint64{
+			"lease": status.GetLeaseCheckCount(), "confirmation": status.GetConfirmedCheckCount(), "quorum": status.GetQuorumCheckCount(),
+		} {
 			send("check_reads_total", "Decided checks by read path.", prometheus.CounterValue, float64(count), prometheus.Labels{"path": path})
 		}
 	}

@@ -76,6 +76,7 @@ func mayLackRevocations(status *pb.GetStatusResponse) bool {
 func withholdDetails(status *pb.GetStatusResponse) *pb.GetStatusResponse {
 	status.DetailsWithheld, status.AuditArchive = true, nil
 	status.GrantCount, status.LeaseCheckCount, status.QuorumCheckCount, status.PeakQuotaUtilization = 0, 0, 0, 0
+	status.ConfirmedCheckCount = 0
 	for _, peerStatus := range status.PeerStatuses {
 		withholdDetails(peerStatus)
 	}

@@ -21,6 +21,8 @@ const (
 	QuorumRound
 	// Sublease means that an agent's parent was still withholding its next report after the call had arrived.
 	Sublease
+	// Confirmation means that the replica and confirmer_count others of its site each held a lease after the call had arrived.
+	Confirmation
 
 	// ProofKindCount is the number of kinds.
 	ProofKindCount

@@ -1,0 +1,28 @@
+package eventloop
+
+// WatchDescriptor makes the first loop call onEvent when descriptor gets new input or ends, ahead of the callers' turns.
+// onEvent must be short, and must read all input. Once it returns false, or if the descriptor cannot be watched,
+// the loop calls onEnd, which may close the descriptor. Only the poller of Linux can watch one.
+func (g *Group) WatchDescriptor(descriptor int, onEvent func(hasEnded bool) (isOpen bool), onEnd func()) {
+	l := g.loops[0]
+	l.postTask(task{run: func() {
+		if l.isStopping || l.poller.watchDescriptor(descriptor) != nil {
+			onEnd()
+			return
+		}
+		l.watchers[int32(descriptor)] = func(events uint32) {
+			if !onEvent(events&(inputEndEvent|closeEvents) != 0) {
+				l.poller.removeDescriptor(descriptor)
+				delete(l.watchers, int32(descriptor))
+				onEnd()
+			}
+		}
+	}})
+}
+
+// endWatchers reports the end of each watched descriptor, because the loop stops.
+func (l *loop) endWatchers() {
+	for _, handleEvents := range l.watchers {
+		handleEvents(closeEvents)
+	}
+}
