@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"io"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -12,6 +13,16 @@ import (
 
 // freezeRecoveryDuration is how long after a freeze the fault model counts a machine as faulty.
 const freezeRecoveryDuration = time.Second
+
+// RunWithConfirmers is Run on may-freeze machines with a confirmer_count of 1 or 2, and with enough replicas for it in some sites.
+func RunWithConfirmers(seed uint64, trace io.Writer) (Counts, error) {
+	options, shape := drawOptions(seed, trace), rand.New(rand.NewPCG(seed, 2))
+	options.MayFreeze, options.CallersMayFreeze, options.DisableLeases = true, true, false
+	if options.ConfirmerCount = 1 + shape.IntN(2); options.ConfirmerCount == 2 {
+		options.CheckReplicaCount = 1 + shape.IntN(3)
+	}
+	return runCluster(options)
+}
 
 // confirmationEndpoint runs the confirmations of a process. The replica and its check process share it. It implements confirmation.Sender.
 type confirmationEndpoint struct {

@@ -28,8 +28,12 @@ const (
 func Run(seed uint64, trace io.Writer) (Counts, error) { return runWithWorkloads(seed, trace) }
 
 func runWithWorkloads(seed uint64, trace io.Writer, addedWorkloads ...func(*workload)) (Counts, error) {
+	return runCluster(drawOptions(seed, trace), addedWorkloads...)
+}
+
+func drawOptions(seed uint64, trace io.Writer) Options {
 	shape := rand.New(rand.NewPCG(seed, 1))
-	return runCluster(Options{
+	return Options{
 		Seed:                seed,
 		MayFreeze:           shape.IntN(3) == 0,
 		DisableLeases:       shape.IntN(20) == 0,
@@ -39,7 +43,7 @@ func runWithWorkloads(seed uint64, trace io.Writer, addedWorkloads ...func(*work
 		MaxFloorAge:         time.Duration(shape.IntN(2)) * shortFloorAge,
 		MayRestoreSnapshots: seed >= firstExtendedSeed && shape.IntN(2) == 0,
 		Trace:               trace,
-	}, addedWorkloads...)
+	}
 }
 
 func runCluster(options Options, addedWorkloads ...func(*workload)) (Counts, error) {

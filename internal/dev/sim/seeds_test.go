@@ -19,14 +19,15 @@ import (
 )
 
 var (
-	firstSeed    = flag.Uint64("first-seed", 1, "first seed of TestSeeds")
-	seedCount    = flag.Uint64("seed-count", 6, "number of seeds of TestSeeds")
-	processCount = flag.Int("process-count", 1, "number of processes that share the seeds of TestSeeds; 0 selects one per core")
-	hasGroups    = flag.Bool("groups", false, "add the workload on groups, action sets, wildcards and renewals to each seed")
-	hasBundles   = flag.Bool("bundles", false, "like -groups, with elevations through those groups")
-	hasPolicy    = flag.Bool("policy", false, "like -groups, with deny rules and conditions")
-	hasBulkLoad  = flag.Bool("bulk-load", false, "add large batches to each seed, in place of -groups or -bundles")
-	traceRuns    = flag.Bool("print-trace", false, "print the faults and the replicas' logs")
+	firstSeed     = flag.Uint64("first-seed", 1, "first seed of TestSeeds")
+	seedCount     = flag.Uint64("seed-count", 6, "number of seeds of TestSeeds")
+	processCount  = flag.Int("process-count", 1, "number of processes that share the seeds of TestSeeds; 0 selects one per core")
+	hasGroups     = flag.Bool("groups", false, "add the workload on groups, action sets, wildcards and renewals to each seed")
+	hasBundles    = flag.Bool("bundles", false, "like -groups, with elevations through those groups")
+	hasPolicy     = flag.Bool("policy", false, "like -groups, with deny rules and conditions")
+	hasBulkLoad   = flag.Bool("bulk-load", false, "add large batches to each seed, in place of -groups or -bundles")
+	hasConfirmers = flag.Bool("confirmers", false, "run each seed under may-freeze with confirmers, and with no added workload")
+	traceRuns     = flag.Bool("print-trace", false, "print the faults and the replicas' logs")
 )
 
 const (
@@ -40,8 +41,9 @@ func runSeed(t *testing.T, seed uint64, trace io.Writer) Counts {
 	t.Helper()
 	cryptotest.SetGlobalRandom(t, seed)
 	report := func(failure any) {
-		t.Errorf("seed %d failed; replay it with -first-seed %d -seed-count 1 -groups=%t -bundles=%t -policy=%t -bulk-load=%t -print-trace:\n%v",
-			seed, seed, *hasGroups, *hasBundles, *hasPolicy, *hasBulkLoad, failure)
+		t.Errorf("seed %d failed; replay it with -first-seed %d -seed-count 1 -confirmers=%t "+
+			"-groups=%t -bundles=%t -policy=%t -bulk-load=%t -print-trace:\n%v",
+			seed, seed, *hasConfirmers, *hasGroups, *hasBundles, *hasPolicy, *hasBulkLoad, failure)
 	}
 	defer func() {
 		if failure := recover(); failure != nil {
@@ -50,6 +52,8 @@ func runSeed(t *testing.T, seed uint64, trace io.Writer) Counts {
 	}()
 	runSimulation := Run
 	switch {
+	case *hasConfirmers:
+		runSimulation = RunWithConfirmers
 	case *hasBulkLoad:
 		runSimulation = RunWithBulkLoad
 	case *hasPolicy:
@@ -99,7 +103,8 @@ func runShards(t *testing.T, first, count uint64, workerCount int) Counts {
 			defer func() { <-slots }()
 			command := exec.CommandContext(t.Context(), executable, "-test.run=^TestSeeds$", "-test.v", "-test.timeout=10m",
 				fmt.Sprint("-groups=", *hasGroups), fmt.Sprint("-bundles=", *hasBundles), fmt.Sprint("-bulk-load=", *hasBulkLoad),
-				fmt.Sprint("-policy=", *hasPolicy), fmt.Sprint("-first-seed=", start), fmt.Sprint("-seed-count=", min(shardSize, first+count-start)))
+				fmt.Sprint("-policy=", *hasPolicy), fmt.Sprint("-confirmers=", *hasConfirmers),
+				fmt.Sprint("-first-seed=", start), fmt.Sprint("-seed-count=", min(shardSize, first+count-start)))
 			command.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=400")
 			output, err := command.CombinedOutput()
 			mutex.Lock()
