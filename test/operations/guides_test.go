@@ -31,7 +31,7 @@ func TestGuides(t *testing.T) {
 	root, err := filepath.Abs(repositoryRoot)
 	harness.RequireNoError(t, err)
 	directory := t.TempDir()
-	for _, name := range []string{"go.mod", "go.sum", "api", "client", "cmd", "examples", "internal", "localcheck"} {
+	for _, name := range []string{"go.mod", "go.sum", "api", "client", "cmd", "internal", "localcheck", "sdk"} {
 		harness.RequireNoError(t, os.Symlink(filepath.Join(root, name), filepath.Join(directory, name)))
 	}
 	port, reservation, err := devcluster.ReservePorts(1)

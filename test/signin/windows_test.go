@@ -47,6 +47,7 @@ func requireOutput(t *testing.T, launcher []string, input string, arguments ...s
 }
 
 func TestWindowsProgram(t *testing.T) {
+	harness.RunInParallel(t)
 	launcher, f := prepareWine(t), newFixture(t)
 
 	t.Run("sign-in and request", func(t *testing.T) {

@@ -1,33 +1,32 @@
 """An HTTP service that asks a grantd agent before it answers. docs/tutorial.md runs it.
 
-Usage: service.py SOCKET PORT
+Usage: reports.py SOCKET PORT
 
 It trusts the header X-User. A real service takes the user from its own authentication.
 """
 
-import http.client
 import sys
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
-from grantd import AgentClient, GrantdError
+from grantd import Client, GrantdError
 
 REPORTS = {"reports/q1": "Revenue rose by 4%.", "reports/q2": "Revenue fell by 1%."}
 
 
-def read_report(agent: AgentClient, user: str, resource: str) -> tuple[int, str]:
+def read_report(agent: Client, user: str, resource: str) -> tuple[int, str]:
     """Returns the HTTP status and the body."""
     if resource not in REPORTS:
         return 404, "no such report"
     try:
-        decision = agent.check_access(f"user:{user}", "read", resource)
-    except (GrantdError, OSError, http.client.HTTPException) as error:
+        decision = agent.check(subject=f"user:{user}", action="read", resource=resource)
+    except GrantdError as error:
         return 503, f"cannot decide: {error}"
     if not decision["allowed"]:
         return 403, f"denied: {decision['reason']}"
     return 200, REPORTS[resource]
 
 
-def serve_reports(agent: AgentClient, port: int) -> None:
+def serve_reports(agent: Client, port: int) -> None:
     class ReportHandler(BaseHTTPRequestHandler):
         def do_GET(self) -> None:
             status, body = read_report(agent, self.headers.get("X-User", "anonymous"), self.path.removeprefix("/"))
@@ -42,4 +41,4 @@ def serve_reports(agent: AgentClient, port: int) -> None:
 if __name__ == "__main__":
     if len(sys.argv) != 3 or not sys.argv[2].isdecimal():
         sys.exit(__doc__)
-    serve_reports(AgentClient(sys.argv[1]), int(sys.argv[2]))
+    serve_reports(Client(sys.argv[1]), int(sys.argv[2]))

@@ -1,0 +1,100 @@
+import com.google.gson.Gson;
+import com.google.gson.GsonBuilder;
+import com.google.gson.JsonDeserializer;
+import com.google.gson.JsonObject;
+import com.google.gson.JsonParser;
+import grantd.Client;
+import grantd.GrantdException;
+import grantd.GrantdFilter;
+import grantd.OutcomeUnknownException;
+import grantd.UnavailableException;
+import grantd.messages.CheckRequest;
+import grantd.messages.CheckResponse;
+import jakarta.servlet.ServletContext;
+import jakarta.servlet.ServletException;
+import jakarta.servlet.http.HttpServlet;
+import jakarta.servlet.http.HttpServletRequest;
+import jakarta.servlet.http.HttpServletResponse;
+import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.apache.catalina.Context;
+import org.apache.catalina.LifecycleException;
+import org.apache.catalina.startup.Tomcat;
+
+/** The service that test/sdk drives. Usage: Service PORT ADDRESS */
+public final class Service extends HttpServlet {
+  private static final Gson GSON = new GsonBuilder()
+      .registerTypeAdapter(Instant.class, (JsonDeserializer<Instant>) (json, type, context) -> Instant.parse(json.getAsString()))
+      .registerTypeAdapter(Duration.class, (JsonDeserializer<Duration>) (json, type, context) -> Duration.parse("PT" + json.getAsString()))
+      .create();
+
+  public static void main(String[] arguments) throws LifecycleException {
+    Tomcat tomcat = new Tomcat();
+    tomcat.setPort(Integer.parseInt(arguments[0]));
+    tomcat.getConnector().setProperty("address", "127.0.0.1");
+    Context root = tomcat.addContext("", null);
+    root.setIgnoreAnnotations(true);
+    root.addServletContainerInitializer((classes, context) -> addRoutes(context, new Client(arguments[1])), null);
+    tomcat.start();
+    tomcat.getServer().await();
+  }
+
+  private static void addRoutes(ServletContext context, Client client) {
+    context.setRequestCharacterEncoding("UTF-8");
+    context.setResponseCharacterEncoding("UTF-8");
+    context.addServlet("service", new Service()).addMapping("/");
+    context.addFilter("grantd", new GrantdFilter(client, Service::getCheck)).addMappingForUrlPatterns(null, false, "/reports/*");
+  }
+
+  private static CheckRequest getCheck(HttpServletRequest request) {
+    String subject = request.getHeader("X-Subject");
+    String resource = request.getServletPath().substring(1);
+    return subject == null ? null : new CheckRequest().setSubject(subject).setAction("read").setResource(resource);
+  }
+
+  @Override
+  protected void doGet(HttpServletRequest request, HttpServletResponse response) throws IOException {
+    response.getWriter().write(((CheckResponse) request.getAttribute(GrantdFilter.DECISION_ATTRIBUTE)).getGrantId());
+  }
+
+  @Override
+  protected void doPost(HttpServletRequest request, HttpServletResponse response) throws IOException, ServletException {
+    JsonObject call = GSON.fromJson(request.getReader(), JsonObject.class);
+    Duration timeout = Duration.ofSeconds(call.get("timeout").getAsLong());
+    Client.Options options = new Client.Options().setCheckTimeout(timeout).setCallTimeout(timeout);
+    if (call.has("token")) {
+      options.setToken(call.get("token").getAsString());
+    }
+    try (Client client = new Client(call.get("address").getAsString(), options)) {
+      GSON.toJson(callMethod(client, call), response.getWriter());
+    } catch (IllegalAccessException exception) {
+      throw new ServletException(exception);
+    }
+  }
+
+  private static Map<String, Object> callMethod(Client client, JsonObject call) throws IllegalAccessException {
+    String name = call.get("method").getAsString().replace("_", "");
+    Method method = Stream.of(Client.class.getMethods()).filter(found -> found.getName().equalsIgnoreCase(name)).findAny().orElseThrow();
+    JsonObject request = call.getAsJsonObject("request");
+    try {
+      if (name.equals("advancetime")) {
+        return Map.of("result", client.advanceTime(GSON.fromJson(request.get("duration"), Duration.class)).toString());
+      }
+      Object result = method.invoke(client, new Object[] {GSON.fromJson(request, method.getParameterTypes()[0])});
+      return Map.of("result", JsonParser.parseString((result instanceof Stream ? ((Stream<?>) result).toList() : result).toString()));
+    } catch (InvocationTargetException wrapper) {
+      GrantdException exception = (GrantdException) wrapper.getCause();
+      if (exception instanceof OutcomeUnknownException) {
+        Object operationIds = ((OutcomeUnknownException) exception).getOperationIds();
+        return Map.of("error", "OutcomeUnknown", "reason", exception.getReason(), "operation_ids", operationIds);
+      }
+      Class<?> type = exception instanceof UnavailableException ? UnavailableException.class : exception.getClass();
+      return Map.of("error", type.getSimpleName().replace("Exception", ""), "reason", exception.getReason());
+    }
+  }
+}

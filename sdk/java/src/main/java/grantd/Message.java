@@ -1,0 +1,75 @@
+package grantd;
+
+import com.google.gson.Gson;
+import com.google.gson.GsonBuilder;
+import com.google.gson.TypeAdapter;
+import com.google.gson.stream.JsonReader;
+import com.google.gson.stream.JsonWriter;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.function.Function;
+
+/**
+ * The base of the API's messages. The getter of an unset message, enumeration, timestamp or duration returns null, and
+ * so does that of an enumeration whose value is newer than this SDK. An unsigned integer over 2^63 is a negative long.
+ */
+public abstract class Message {
+  static final Gson GSON = new GsonBuilder()
+      .disableHtmlEscaping()
+      .registerTypeAdapter(Instant.class, new StringAdapter<>(Instant::parse, Instant::toString).nullSafe())
+      .registerTypeAdapter(Duration.class, new StringAdapter<>(text -> Duration.parse("PT" + text), Message::formatDuration).nullSafe())
+      .create();
+
+  protected Message() {}
+
+  /** Returns the JSON form. */
+  @Override
+  public String toString() {
+    return GSON.toJson(this);
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other != null && getClass() == other.getClass() && toString().equals(other.toString());
+  }
+
+  @Override
+  public int hashCode() {
+    return toString().hashCode();
+  }
+
+  static String formatDuration(Duration duration) {
+    return BigDecimal.valueOf(duration.getSeconds()).add(BigDecimal.valueOf(duration.getNano(), 9)).toPlainString() + "s";
+  }
+
+  /** Converts a type whose JSON form is a string. */
+  private static class StringAdapter<T> extends TypeAdapter<T> {
+    private final Function<String, T> parse;
+    private final Function<T, String> format;
+
+    StringAdapter(Function<String, T> parse, Function<T, String> format) {
+      this.parse = parse;
+      this.format = format;
+    }
+
+    @Override
+    public T read(JsonReader reader) throws IOException {
+      return parse.apply(reader.nextString());
+    }
+
+    @Override
+    public void write(JsonWriter writer, T value) throws IOException {
+      writer.value(format.apply(value));
+    }
+  }
+
+  /** Converts a 64-bit integer. Those of requests are all unsigned. */
+  protected static final class LongAdapter extends StringAdapter<Long> {
+    LongAdapter() {
+      super(text -> new BigInteger(text).longValue(), Long::toUnsignedString);
+    }
+  }
+}
