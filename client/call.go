@@ -35,18 +35,22 @@ type callOutcome[Response any] struct {
 
 // invokeCall runs a unary call.
 func invokeCall[Response any](ctx context.Context, c *Client, request call) callOutcome[Response] {
-	return runAttempts(ctx, c, request, func(ctx context.Context, target *replica) (outcome callOutcome[Response]) {
-		response := new(Response)
-		// gRPC fills in the peer if and only if the request got a stream on a connection.
-		var remote peer.Peer
-		if err := target.invokeMethod(ctx, request.method, request.request, response, &remote); err != nil {
-			outcome.err = target.convertError(err)
-			outcome.isAmbiguous = remote.Addr != nil && isAmbiguousError(outcome.err)
-		} else if outcome.response = response; request.isPartial != nil && request.isPartial(response) {
-			outcome.err = errPartialResponse
-		}
-		return outcome
+	return runAttempts(ctx, c, request, func(ctx context.Context, target *replica) callOutcome[Response] {
+		return sendUnaryAttempt[Response](ctx, target, request)
 	})
+}
+
+func sendUnaryAttempt[Response any](ctx context.Context, target *replica, request call) (outcome callOutcome[Response]) {
+	response := new(Response)
+	// gRPC fills in the peer if and only if the request got a stream on a connection.
+	var remote peer.Peer
+	if err := target.invokeMethod(ctx, request.method, request.request, response, &remote); err != nil {
+		outcome.err = target.convertError(err)
+		outcome.isAmbiguous = remote.Addr != nil && isAmbiguousError(outcome.err)
+	} else if outcome.response = response; request.isPartial != nil && request.isPartial(response) {
+		outcome.err = errPartialResponse
+	}
+	return outcome
 }
 
 // runAttempts calls sendAttempt for the best replica, and for further ones on errors and

@@ -61,7 +61,7 @@ func appendCheck(payload []byte, request *pb.CheckRequest) []byte {
 func appendMessage(payload []byte, message sizedMessage) []byte {
 	start, size := len(payload), message.SizeVT()
 	payload = slices.Grow(payload, size)[:start+size]
-	// Encoding fails only for a nested message, and these messages have none.
+	// The generated encoders fail only for a missing required field, and proto3 has none.
 	_, _ = message.MarshalToSizedBufferVT(payload[start:])
 	return payload
 }

@@ -13,6 +13,7 @@ import (
 	"polaris.example/grantd/client"
 	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/model/writekind"
 )
 
 func TestExpensiveCheckIsHedgedOnlyIfItsReplicaStalls(t *testing.T) {
@@ -62,25 +63,16 @@ func TestCheckIsNotHedgedAfterItsCallerHasLeft(t *testing.T) {
 	})
 }
 
-// Grant is refused like a check.
-func (r *fakeReplica) Grant(context.Context, *pb.GrantRequest) (*pb.WriteResult, error) {
-	r.messageCount.Add(1)
-	if refusal := r.refusal.Load(); refusal != nil {
-		return nil, refusal
-	}
-	return &pb.WriteResult{}, nil
-}
-
 func TestShedWritesShareARetryBudgetAndThenSucceed(t *testing.T) {
 	runWithFakeTime(t, func(t *testing.T, cluster *fakeCluster) {
 		const writeCount = 1000
 		a1 := cluster.addReplica("a1")
-		a1.onBatch = func(*pb.BatchWriteRequest) (*pb.BatchWriteResponse, error) {
-			result, err := a1.Grant(t.Context(), nil)
-			if err != nil {
-				result = &pb.WriteResult{Error: apierror.From(err).ToProto()}
+		a1.onBatch = func(request *pb.BatchWriteRequest) (*pb.BatchWriteResponse, error) {
+			a1.messageCount.Add(int64(len(request.Writes)))
+			if refusal := a1.refusal.Load(); refusal != nil {
+				return &pb.BatchWriteResponse{Results: writekind.ListFailedResults(request.Writes, refusal.ToProto())}, nil
 			}
-			return &pb.BatchWriteResponse{Results: []*pb.WriteResult{result}}, nil
+			return acceptGrants(request), nil
 		}
 		sdk := cluster.newReadyClient()
 		a1.refusal.Store(apierror.New(apierror.Overloaded, "full"))

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/keepalive"
 
+	"polaris.example/grantd/internal/base/coalesce"
 	"polaris.example/grantd/internal/base/wait"
 )
 
@@ -48,11 +49,14 @@ type replica struct {
 	stream atomic.Pointer[checkStream]
 	// connection is set before stream, and stays nil if dial failed. runStreams replaces it.
 	connection atomic.Pointer[callConnection]
+
+	writeGroups *coalesce.Queue[groupedWrite]
 }
 
 func newReplica(client *Client, address string) *replica {
 	r := &replica{client: client, address: address}
 	r.lifetime, r.cancel = context.WithCancel(client.lifetime)
+	r.writeGroups = coalesce.NewQueue(writeGroupInterval, r.sendWriteGroups)
 	return r
 }
 

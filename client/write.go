@@ -125,7 +125,7 @@ func (c *Client) runWrite(ctx context.Context, write *pb.Write) (*pb.WriteResult
 		if sent[0] != write {
 			request = sent[0].GetRequestAccess()
 		}
-		outcome := invokeCall[pb.WriteResult](callContext, c, call{method: method, request: request, hedging: hedging, isRepeated: true})
+		outcome := invokeWrite(callContext, c, call{method: method, request: request, hedging: hedging, isRepeated: true}, write)
 		if outcome.err == nil {
 			return outcome.response, nil
 		}
@@ -245,8 +245,13 @@ func (c *Client) sendBatch(ctx context.Context, items []batchItem) callOutcome[p
 	outcome := invokeCall[pb.BatchWriteResponse](ctx, c, call{
 		method: pb.PermissionService_BatchWrite_FullMethodName, request: request, hedging: hedging, isRepeated: true,
 	})
-	if resultCount := len(outcome.response.GetResults()); outcome.err == nil && resultCount != len(items) {
-		outcome.err, outcome.isAmbiguous = newError(apierror.Internal, "%d results for %d writes", resultCount, len(items)), true
+	return checkResultCount(outcome, len(items))
+}
+
+// checkResultCount turns outcome into a failure if its response does not have writeCount results.
+func checkResultCount(outcome callOutcome[pb.BatchWriteResponse], writeCount int) callOutcome[pb.BatchWriteResponse] {
+	if resultCount := len(outcome.response.GetResults()); outcome.err == nil && resultCount != writeCount {
+		outcome.err, outcome.isAmbiguous = newError(apierror.Internal, "%d results for %d writes", resultCount, writeCount), true
 	}
 	return outcome
 }

@@ -71,7 +71,7 @@ func (r *Replica) Write(ctx context.Context, caller *wire.Caller, writes []*pb.W
 		results = released
 		failures <- failure
 	}
-	if !r.runEvent(func() { r.node.Submit(caller, writes, done) }) {
+	if !r.submitEvent(func() { r.node.Submit(caller, writes, done) }) {
 		return nil, protocol.ErrStopping
 	}
 	select {

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/base/coalesce"
 	"polaris.example/grantd/internal/base/entropy"
 	"polaris.example/grantd/internal/base/panics"
 	"polaris.example/grantd/internal/model"
@@ -97,6 +98,7 @@ type Replica struct {
 	// cancelExitChannels ends the channels of the previous exit notice. It is nil before the first.
 	cancelExitChannels context.CancelFunc
 	waiters            *waiters.Set
+	submissions        *coalesce.Queue[func()]
 
 	// ctx ends when the replica halts or stops; the Node is not called after that.
 	ctx        context.Context
@@ -138,6 +140,7 @@ func Start(options Options) (*Replica, error) {
 	r.config = options.Config
 	r.ctx, r.cancel = context.WithCancelCause(context.Background())
 	r.waiters = waiters.NewSet(func() check.WaitState { return r.node.GetView().GetWaitState() }, r.requestRound)
+	r.submissions = coalesce.NewQueue(submissionInterval, r.runEvents)
 	// Messages that arrive before the Node exists wait here.
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -146,7 +149,7 @@ func Start(options Options) (*Replica, error) {
 	peerOptions.ClusterID, peerOptions.Node, peerOptions.Logger = options.ClusterID, options.Node, options.Logger
 	peerOptions.ServeTransfer = r.serveTransfer
 	peerOptions.DeliverExit = func(notice *wire.ExitNotice) { r.runEvent(func() { r.node.ObserveExit(notice) }) }
-	peerOptions.Deliver = func(from string, envelope *wire.Envelope) { r.runEvent(func() { r.node.Receive(from, envelope) }) }
+	peerOptions.Deliver = r.receiveEnvelopes
 	if r.transport, err = peer.New(peerOptions); err != nil {
 		r.cancel(err)
 		return nil, errors.Join(err, disk.Close())

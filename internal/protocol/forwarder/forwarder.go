@@ -26,7 +26,7 @@ const (
 	// resendInterval is how long a write waits for its result or a receipt before it is sent
 	// to the same leader again. Operation IDs make duplicates harmless.
 	resendInterval = 750 / clock.MillisecondsPerTick
-	// A proposal of more than maxSmallWriteCount writes is a batch. Batches wait in the leader's
+	// A bulk proposal of more than maxSmallWriteCount writes is a batch. Batches wait in the leader's
 	// queue for seconds in a bulk load, and each copy costs the leader its decoding.
 	maxSmallWriteCount  = 8
 	batchResendInterval = 3000 / clock.MillisecondsPerTick
@@ -181,7 +181,9 @@ func (f *Forwarder) FailWrites() {
 	clear(f.sequences)
 }
 
-func (w *pendingWrite) isBatch() bool { return len(w.proposal.Writes) > maxSmallWriteCount }
+func (w *pendingWrite) isBatch() bool {
+	return len(w.proposal.Writes) > maxSmallWriteCount && writekind.IsBulk(w.proposal.Writes)
+}
 
 func (w *pendingWrite) getResendInterval() clock.Ticks {
 	if w.isBatch() {

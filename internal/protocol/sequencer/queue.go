@@ -35,7 +35,7 @@ type flowKey struct {
 }
 
 func getFlow(proposal *wire.Proposal) flowKey {
-	return flowKey{proposal.Caller.GetSubject(), len(proposal.Writes) > 1}
+	return flowKey{proposal.Caller.GetSubject(), writekind.IsBulk(proposal.Writes)}
 }
 
 // directoryWeight accounts for the reads from the store with which a directory write resolves and checks its entries.

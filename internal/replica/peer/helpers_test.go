@@ -53,8 +53,12 @@ func startNode(t testing.TB, name string, edits ...func(*Options)) *testNode {
 	node := &testNode{received: make(chan *wire.Envelope, 1<<16)}
 	options := Options{
 		ClusterID: "cluster", Node: name, Key: deriveKey(name), ListenAddress: "127.0.0.1:0",
-		Logger:  slog.New(slog.NewTextHandler(&node.log, &slog.HandlerOptions{Level: slog.LevelDebug})),
-		Deliver: func(_ string, envelope *wire.Envelope) { node.received <- envelope },
+		Logger: slog.New(slog.NewTextHandler(&node.log, &slog.HandlerOptions{Level: slog.LevelDebug})),
+		Deliver: func(_ string, envelopes []*wire.Envelope) {
+			for _, envelope := range envelopes {
+				node.received <- envelope
+			}
+		},
 	}
 	for _, edit := range edits {
 		edit(&options)

@@ -92,12 +92,11 @@ func (t *Transport) serveConnection(c *connection, hello *wire.Hello) error {
 	if hello.Channel == wire.Hello_REPLICATION {
 		maxSize = maxReplicationSize
 	}
-	reader := bufio.NewReaderSize(timeoutReader{c, readTimeout}, readBufferSize)
-	err := readEnvelopes(reader, maxSize, func(envelope *wire.Envelope) bool {
+	err := readEnvelopes(timeoutReader{c, readTimeout}, maxSize, func(envelopes []*wire.Envelope) bool {
 		if c.ctx.Err() != nil {
 			return false
 		}
-		t.options.Deliver(c.node, envelope)
+		t.options.Deliver(c.node, envelopes)
 		return true
 	})
 	if errors.Is(err, frame.ErrInvalid) {
@@ -106,10 +105,20 @@ func (t *Transport) serveConnection(c *connection, hello *wire.Hello) error {
 	return err
 }
 
-// readEnvelopes calls deliver for each message until it returns false or reader fails.
-func readEnvelopes(reader io.Reader, maxSize int, deliver func(*wire.Envelope) bool) (err error) {
+// readEnvelopes passes each message to deliver until that returns false or source fails.
+// A proposal shares its call with the next message, if that has already been received.
+func readEnvelopes(source io.Reader, maxSize int, deliver func([]*wire.Envelope) bool) (err error) {
+	reader := bufio.NewReaderSize(source, readBufferSize)
 	var payload []byte
+	var envelopes []*wire.Envelope
 	for {
+		if len(envelopes) > 0 && (envelopes[len(envelopes)-1].GetProposal() == nil || !hasBufferedFrame(reader)) {
+			if !deliver(envelopes) {
+				return nil
+			}
+			clear(envelopes)
+			envelopes = envelopes[:0]
+		}
 		if payload, err = frame.Read(reader, releaseLargeBuffer(payload), maxSize); err != nil {
 			return err
 		}
@@ -120,10 +129,14 @@ func readEnvelopes(reader io.Reader, maxSize int, deliver func(*wire.Envelope) b
 		if err := envelope.UnmarshalVT(payload); err != nil { // copies what it keeps
 			return fmt.Errorf("%w: %w", frame.ErrInvalid, err)
 		}
-		if !deliver(envelope) {
-			return nil
-		}
+		envelopes = append(envelopes, envelope)
 	}
+}
+
+// hasBufferedFrame reports whether the next frame can be read without blocking.
+func hasBufferedFrame(reader *bufio.Reader) bool {
+	buffered, _ := reader.Peek(reader.Buffered())
+	return len(buffered) >= frame.HeaderSize && len(buffered)-frame.HeaderSize >= frame.ParseHeader(buffered).Size
 }
 
 // activateInbound closes the previous connection of key and waits for its handler,

@@ -60,10 +60,10 @@ type Options struct {
 	// AddressOverrides maps a node's name to the address to dial instead of its peer address.
 	AddressOverrides map[string]string
 	Logger           *slog.Logger
-	// Deliver receives each message and owns envelope. It is called concurrently
-	// for different senders and channels. Blocking exerts back-pressure on that
+	// Deliver receives each message, and owns the elements of envelopes. All but the last of those are proposals.
+	// It is called concurrently for different senders and channels. Blocking exerts back-pressure on that
 	// channel, and also blocks Close.
-	Deliver func(from string, envelope *wire.Envelope)
+	Deliver func(from string, envelopes []*wire.Envelope)
 	// DeliverExit receives the notice that another node's process has ended.
 	DeliverExit func(*wire.ExitNotice)
 	// ServeTransfer writes the answer to a request. Its error is reported to the requester.

@@ -67,7 +67,8 @@ func TestBackPressureAffectsOnlyItsChannel(t *testing.T) {
 	var isBlocked atomic.Bool
 	var b *testNode
 	b = startNode(t, "b", func(options *Options) {
-		options.Deliver = func(_ string, envelope *wire.Envelope) {
+		options.Deliver = func(_ string, envelopes []*wire.Envelope) {
+			envelope := envelopes[0] // Only proposals share a call.
 			if envelope.GetRaft() == nil {
 				b.received <- envelope
 				return
@@ -235,7 +236,7 @@ func FuzzReadEnvelopes(f *testing.F) {
 	f.Add(stream)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		for _, stream := range [][]byte{data, encodeFrames(t, data)} {
-			if readEnvelopes(bytes.NewReader(stream), 1<<10, func(*wire.Envelope) bool { return true }) == nil {
+			if readEnvelopes(bytes.NewReader(stream), 1<<10, func([]*wire.Envelope) bool { return true }) == nil {
 				t.Fatal("the end of the stream was not reported")
 			}
 		}
