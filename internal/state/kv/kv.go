@@ -45,6 +45,13 @@ type Batch interface {
 	Commit(sync bool) error
 }
 
+// ReadingBatch is a Batch that reads the stored value of a key that it changes, unless its caller has supplied that.
+type ReadingBatch interface {
+	Batch
+	// ObserveStoredValue takes the result of a read of the store that followed the creation of the batch.
+	ObserveStoredValue(key, value []byte, found bool)
+}
+
 // Snapshot is an immutable view of a store. It stays usable after the store's Close.
 type Snapshot interface {
 	Reader

@@ -31,6 +31,7 @@ type reclaimer struct {
 	nextQuotaSweep   model.Time
 	// cursor is the next listing key of a partly processed bucket, or nil.
 	cursor []byte
+	scan   grantScan
 }
 
 // ReclaimEnded deletes up to budget grants that no longer exist logically. It changes no result.
@@ -107,9 +108,24 @@ func (s sweeper) deleteRequest(id model.ID) {
 func (r *reclaimer) deleteGrants(t sweeper, reclaimable keyspace.Bucket, budget int) bool {
 	oldest, found := t.Listings.findBucket(0)
 	if !found || oldest > reclaimable {
+		r.scan = grantScan{}
 		return false
 	}
-	bucketPrefix := newBucketPrefix(keyspace.PrefixListing, oldest)
+	if r.cursor == nil && oldest > r.scan.lastBucket && t.isGrantScanCheaper(newBucketPrefix(keyspace.PrefixListing, oldest)) {
+		r.scan = grantScan{lastBucket: reclaimable, cursor: grantKeysStart}
+	}
+	if r.scan.cursor != nil {
+		budget = r.scan.advanceScan(t, budget)
+	}
+	if r.scan.cursor == nil {
+		r.deleteListedRecords(t, oldest, budget)
+	}
+	return true
+}
+
+// deleteListedRecords deletes up to budget records that the bucket oldest lists, and the bucket after the last of them.
+func (r *reclaimer) deleteListedRecords(t sweeper, oldest keyspace.Bucket, budget int) {
+	bucketPrefix, keyBudget := newBucketPrefix(keyspace.PrefixListing, oldest), budget*keysPerRead
 	// Each grant has exactly one entry by subject, and each request one by requester.
 	lower := r.cursor
 	upper := append(slices.Clone(bucketPrefix), byte(keyspace.ListingOfSpellings)+1)
@@ -118,12 +134,17 @@ func (r *reclaimer) deleteGrants(t sweeper, reclaimable keyspace.Bucket, budget 
 	}
 	r.cursor = nil
 	t.scanRange(lower, upper, func(key, _ []byte) bool {
-		if budget == 0 {
+		if keyBudget <= 0 {
 			r.cursor = slices.Clone(key)
 			return false
 		}
-		budget--
-		switch l := keyspace.Listing(key[len(bucketPrefix):]); keyspace.ListingKind(l[0]) {
+		l := keyspace.Listing(key[len(bucketPrefix):])
+		if r.scan.hasDeletedRecords(oldest, l) {
+			keyBudget--
+			return true
+		}
+		keyBudget -= keysPerRead
+		switch keyspace.ListingKind(l[0]) {
 		case keyspace.ListingBySubject:
 			t.deleteKey(newGrantKey(parseTrailingID(key)))
 		case keyspace.ListingOfShapes:
@@ -139,7 +160,6 @@ func (r *reclaimer) deleteGrants(t sweeper, reclaimable keyspace.Bucket, budget 
 		t.batch.DeleteRange(bucketPrefix, getPrefixEnd(bucketPrefix))
 		t.Summary.buckets = t.Summary.buckets.listBucketsAbove(oldest)
 	}
-	return true
 }
 
 // reviewSubjectRevocation takes one revocation that is due, and deletes it or, if

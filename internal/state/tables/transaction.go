@@ -76,7 +76,7 @@ func (d *Database) NewTransaction(summary *Summary) *Transaction {
 		batch:           d.store.NewBatch(),
 		writerStepCount: d.index.GetWriterStepCount(),
 	}
-	t.uncommitted = d.workspace.values
+	t.uncommitted, t.observeRead = d.workspace.values, t.cacheRead
 	t.attachWriters()
 	return t
 }
@@ -148,6 +148,27 @@ func (t *Transaction) deleteKey(key []byte) { t.addChange(key, nil).isDelete = t
 func (t *Transaction) deleteValue(key []byte) {
 	t.deleteKey(key)
 	t.uncommitted[string(key)] = []byte(deletedValue)
+}
+
+// deleteStoredKey is deleteKey for a key that a scan has just visited with value.
+func (t *Transaction) deleteStoredKey(key, value []byte) {
+	t.passReadToBatch(key, value, true)
+	t.deleteKey(key)
+}
+
+// cacheRead spares the transaction a second read of key. The store does not change before the commit.
+func (t *Transaction) cacheRead(key, value []byte, found bool) {
+	t.passReadToBatch(key, value, found)
+	if !found {
+		value = []byte(deletedValue)
+	}
+	t.uncommitted[string(key)] = value
+}
+
+func (t *Transaction) passReadToBatch(key, value []byte, found bool) {
+	if batch, isReading := t.batch.(kv.ReadingBatch); isReading {
+		batch.ObserveStoredValue(key, value, found)
+	}
 }
 
 // addChange copies key, so that the caller can build it on the stack, and retains value.

@@ -39,8 +39,10 @@ type View struct {
 	// isQuery and purged are set for a Snapshot.
 	isQuery bool
 	purged  *purgedGrants
-	// uncommitted holds the values that the current Transaction has put, or deletedValue. Scans do not see them.
+	// uncommitted holds the values that the current Transaction has put or read, or deletedValue. Scans do not see them.
 	uncommitted map[string][]byte
+	// observeRead, unless nil, gets the result of each Get of reader.
+	observeRead func(key, value []byte, found bool)
 	err         error
 
 	Grants     GrantTable
@@ -83,7 +85,9 @@ func (v *View) getValue(key []byte, target Message) bool {
 	case !found:
 		var err error
 		value, found, err = v.reader.Get(key)
-		v.SetError(err)
+		if v.SetError(err); v.observeRead != nil {
+			v.observeRead(key, value, found)
+		}
 	case string(value) == deletedValue:
 		return false
 	default:

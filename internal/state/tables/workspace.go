@@ -29,7 +29,7 @@ func newWorkspace() *workspace { return &workspace{values: map[string][]byte{}} 
 
 // reset invalidates everything that was allocated from w.
 func (w *workspace) reset() {
-	if cap(w.changes) > maxReusedChangeCount || w.bytes.GetCapacity() > maxReusedBytes {
+	if max(cap(w.changes), len(w.values)) > maxReusedChangeCount || w.bytes.GetCapacity() > maxReusedBytes {
 		*w = *newWorkspace()
 		return
 	}

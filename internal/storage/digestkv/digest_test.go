@@ -53,6 +53,11 @@ func TestIncrementalDigestEqualsAScan(t *testing.T) {
 				batch.DeleteRange(drawKey(), drawKey())
 			case 1, 2:
 				batch.Delete(drawKey())
+			case 3, 4:
+				key := drawKey()
+				value, found, err := store.Get(key)
+				testutil.RequireNoError(t, err)
+				batch.(kv.ReadingBatch).ObserveStoredValue(key, value, found)
 			default:
 				batch.Set(drawKey(), drawKey()[1:])
 			}

@@ -22,7 +22,7 @@ func (s *store) NewBatch() kv.Batch {
 type batch struct {
 	kv.Batch
 	store *store
-	// hashesByKey has the result of the last change of each covered key, which is 0 for a delete.
+	// hashesByKey has the present hash of each covered key that was changed or observed, which is 0 for an absent one.
 	hashesByKey map[string]uint64
 	// digestChange is what the commit adds to the digest.
 	digestChange uint64
@@ -67,9 +67,21 @@ func (b *batch) DeleteRange(lower, upper []byte) {
 	b.Batch.DeleteRange(lower, upper)
 }
 
+// ObserveStoredValue implements kv.ReadingBatch.
+func (b *batch) ObserveStoredValue(key, value []byte, found bool) {
+	if _, isKnown := b.hashesByKey[string(key)]; isKnown || !isCovered(key) {
+		return
+	}
+	var hash uint64
+	if found {
+		hash = hashItem(key, value)
+	}
+	b.hashesByKey[string(key)] = hash
+}
+
 func (b *batch) replaceHash(key []byte, hash uint64) {
-	previousHash, isChanged := b.hashesByKey[string(key)]
-	if !isChanged && bytes.Compare(key, b.store.maxKeys[key[0]]) <= 0 {
+	previousHash, isKnown := b.hashesByKey[string(key)]
+	if !isKnown && bytes.Compare(key, b.store.maxKeys[key[0]]) <= 0 {
 		value, found, err := b.store.Get(key)
 		if b.err = cmp.Or(b.err, err); found {
 			previousHash = hashItem(key, value)
