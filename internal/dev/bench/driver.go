@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/cpu"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/base/window"
 	"polaris.example/grantd/internal/dev/history"
 )
 
@@ -140,7 +141,7 @@ func (d *Driver) loadPlannedGrants(
 	ctx context.Context, grantCount int, onProgress func(grantCount int), plan func(now history.Time) *plannedWrite,
 ) error {
 	group, groupContext := errgroup.WithContext(ctx)
-	group.SetLimit(max(1, loadConcurrency/d.shardCount))
+	sendWindow := window.New(max(1, loadConcurrency/d.shardCount) * loadBatchSize)
 	for batchNumber, remaining := 0, grantCount; remaining > 0 && groupContext.Err() == nil; batchNumber++ {
 		// The first batches are small, so that a small population also has parents to delegate from.
 		batch := make([]*plannedWrite, min(remaining, loadBatchSize, familySize+batchNumber*batchNumber))
@@ -149,7 +150,10 @@ func (d *Driver) loadPlannedGrants(
 			batch[i] = plan(now)
 		}
 		remaining -= len(batch)
+		// A small batch counts as a full one, or all of them would be planned before any parent exists.
+		endBatch := sendWindow.StartBatch(loadBatchSize)
 		group.Go(func() error {
+			defer endBatch()
 			err := d.executeUntilResolved(groupContext, d.sites[batchNumber%len(d.sites)], batch)
 			for _, write := range batch {
 				write.finishWrite()

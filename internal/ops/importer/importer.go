@@ -24,6 +24,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/base/window"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/model/writekind"
 	"polaris.example/grantd/internal/state"
@@ -32,8 +33,8 @@ import (
 const (
 	// batchRowCount rows of the largest valid size fit in one request.
 	batchRowCount = 2000
-	// concurrentBatchCount hides the round trips between sites.
-	concurrentBatchCount = 8
+	// minPendingRowCount hides the round trips between sites.
+	minPendingRowCount = 8 * batchRowCount
 	// placeholderOperationID stands in during validation. The SDK mints the real ones.
 	placeholderOperationID = "00000000-0000-7000-8000-000000000000"
 )
@@ -165,12 +166,16 @@ func (i *Importer) Send(ctx context.Context, input io.Reader, writer Writer) err
 	}
 	options := &pb.ImportOptions{LastExpiresAt: timestamppb.New(i.lastExpiresAt), IncludeRevokedSubjects: i.IncludeRevokedSubjects}
 	group, groupContext := errgroup.WithContext(ctx)
-	group.SetLimit(concurrentBatchCount)
+	sendWindow := window.New(minPendingRowCount)
 	var pending batch
 	flushBatch := func() {
 		full := pending
 		pending = batch{}
-		group.Go(func() error { return i.sendBatch(groupContext, writer, full) })
+		endBatch := sendWindow.StartBatch(len(full.writes))
+		group.Go(func() error {
+			defer endBatch()
+			return i.sendBatch(groupContext, writer, full)
+		})
 	}
 	readError := i.Format.readRows(input, func(r *row) error {
 		if write, _, err := i.newWrite(r); err == nil {

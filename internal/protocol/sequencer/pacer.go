@@ -17,9 +17,12 @@ const (
 	initialWindowWeight = 1000
 	windowLifetime      = 1000 / clock.MillisecondsPerTick
 	minWindowWeight     = 100
+	// maxWindowWeight bounds memory. It sustains 125,000 writes a second at a delay of 400 ms.
+	maxWindowWeight = 50_000
 	// maxWindowGrowth is the share by which the window can grow in one round trip.
 	maxWindowGrowth = 0.5
-	// baseDelayGain is the weight of one sample in the average delay without a queue, and maxBaseDelay bounds a sample.
+	// baseDelayGain is the weight of one sample in the average delay without a queue, and a sample counts as
+	// at most maxBaseDelay, or twice the average if that is more.
 	// A load has such samples only while a stall has shrunk its window, so one stall must barely move the average.
 	baseDelayGain = 0.003
 	maxBaseDelay  = 300 / clock.MillisecondsPerTick
@@ -132,7 +135,7 @@ func (p *pacer) adaptWindow(entry pacedEntry, delay, queueDelay clock.Ticks) {
 }
 
 func (p *pacer) updateBaseDelay(entry pacedEntry, delay clock.Ticks) {
-	deviation := float64(min(delay, maxBaseDelay)) - p.baseDelay
+	deviation := min(float64(delay), max(float64(maxBaseDelay), 2*p.baseDelay)) - p.baseDelay
 	if entry.totalWeight <= minWindowWeight {
 		p.baseSampleCount++
 		p.baseDelay += max(baseDelayGain, 1/float64(p.baseSampleCount)) * deviation

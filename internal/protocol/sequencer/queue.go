@@ -24,8 +24,8 @@ const (
 	maxTurnWeight = 250
 	// maxLightWeight is the most that a light flow of single writes has in the window.
 	maxLightWeight = 2000
-	// maxTotalWindowWeight bounds a queue's window however many flows hold little in it.
-	maxTotalWindowWeight = 3 * maxWindowWeight
+	// totalWindowFactor times the limit for bulk writes bounds a queue's window, however many flows hold little in it.
+	totalWindowFactor = 3
 )
 
 // flowKey separates a caller's batches from its single writes, so that its own bulk load does not delay those.
@@ -64,9 +64,9 @@ type writeQueue struct {
 	weight, singleWeight int
 	// lightWeight is the part of windowWeight that light flows added. Once it reaches lightLimit, only paced batches proceed.
 	lightWeight, lightLimit int
-	// windowWeight is the sum of windowWeights, the writes that are sequenced and not released.
-	windowWeight  int
-	windowWeights map[flowKey]int
+	// windowWeight is the sum of windowWeights, the writes that are sequenced and not released. No flow proceeds beyond totalLimit.
+	windowWeight, totalLimit int
+	windowWeights            map[flowKey]int
 	// budget is the weight that flows which are not light may add at the tick now. They had their last turn at heavyTurnAt.
 	budget           int
 	now, heavyTurnAt clock.Ticks
@@ -142,7 +142,7 @@ func (w *writeQueue) setBudget(now clock.Ticks, budget int) { w.now, w.budget = 
 
 // findNextFlow returns the index in turns of the first flow that may add to the window, or -1.
 func (w *writeQueue) findNextFlow() int {
-	if w.windowWeight >= maxTotalWindowWeight {
+	if w.windowWeight >= w.totalLimit {
 		return -1
 	}
 	isTurnDue := w.now-w.heavyTurnAt >= minTurnInterval && w.windowWeight == w.lightWeight

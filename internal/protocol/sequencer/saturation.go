@@ -8,6 +8,8 @@ const (
 	// Light flows may have as much unreleased as was released in the last throughputPeriod, and at least minLightLimit.
 	throughputPeriod = 400 / clock.MillisecondsPerTick
 	minLightLimit    = 500
+	// That period includes includedBaseDelay for a write's way to the replicas and back. A longer way raises the limit.
+	includedBaseDelay = 150 / clock.MillisecondsPerTick
 	// shedDelay is how long single writes must have been queued without a break before any is refused. It outlasts a failover.
 	shedDelay = 1000 / clock.MillisecondsPerTick
 	// idleCallerFactor raises the limit for a caller that has nothing queued, so that busy callers are refused first.
@@ -22,6 +24,8 @@ type saturation struct {
 	now             clock.Ticks
 	// drainedAt is the last tick at which no single write was queued.
 	drainedAt clock.Ticks
+	// baseDelay is that of the pacer.
+	baseDelay float64
 }
 
 // observeQueue advances the time to now. queuedWeight is that of the queued single writes.
@@ -42,7 +46,11 @@ func (s *saturation) addReleased(weight int) {
 	s.releasedWeight += weight
 }
 
-func (s *saturation) getLightLimit() int { return max(minLightLimit, s.releasedWeight) }
+func (s *saturation) getLightLimit() int {
+	// The excess counts twice, because a release can take another round trip after the apply.
+	period := float64(throughputPeriod) + 2*max(s.baseDelay-float64(includedBaseDelay), 0)
+	return int(float64(max(minLightLimit, s.releasedWeight)) * period / float64(throughputPeriod))
+}
 
 // shouldRefuse reports whether a single write would wait too long behind queuedWeight of others.
 func (s *saturation) shouldRefuse(queuedWeight int, isCallerIdle bool) bool {

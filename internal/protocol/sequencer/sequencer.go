@@ -12,8 +12,9 @@ const (
 	tickEntryInterval = 100 / clock.MillisecondsPerTick
 	// maxEntryWeight bounds one queue's share of a log entry, and so the time to apply it.
 	maxEntryWeight = 1000
-	// maxWindowWeight bounds the ordinary bulk writes that are sequenced and not released. Revocations have twice as much.
-	maxWindowWeight = 6000
+	// The ordinary bulk writes that are sequenced and not released may weigh twice the pacer's
+	// window, and at least baseWindowWeight. Revocations have twice as much.
+	baseWindowWeight = 6000
 	// For sharingPeriod after the writes of two flows have alternated, the pacer keeps a shorter queue.
 	sharingPeriod = 1000 / clock.MillisecondsPerTick
 	// minEntriesPerWindow lets a replica apply one entry while the next ones travel.
@@ -88,15 +89,17 @@ func (s *Sequencer) AdmitProposal(proposal *wire.Proposal) bool {
 
 // updateLimits sets what the flows of both queues may use at now.
 func (s *Sequencer) updateLimits(now clock.Ticks) {
-	s.ordinary.lightLimit, s.revocations.lightLimit = s.saturation.getLightLimit(), maxTotalWindowWeight
-	budget := min(int(s.pacer.window)-s.pacer.weight, maxWindowWeight-s.ordinary.windowWeight)
+	s.ordinary.lightLimit, s.revocations.lightLimit = s.saturation.getLightLimit(), totalWindowFactor*baseWindowWeight
+	unreleasedLimit := max(baseWindowWeight, 2*int(s.pacer.window))
+	s.ordinary.totalLimit, s.revocations.totalLimit = totalWindowFactor*unreleasedLimit, totalWindowFactor*unreleasedLimit
+	budget := min(int(s.pacer.window)-s.pacer.weight, unreleasedLimit-s.ordinary.windowWeight)
 	if s.IsBulkLoad(now) {
 		budget = min(budget, int(s.pacer.window)/minEntriesPerWindow)
 	}
 	s.ordinary.setBudget(now, budget)
 	// The larger window lets bulk revocations displace other bulk writes.
 	window := int(s.pacer.window + min(s.pacer.window, maxTurnWeight))
-	s.revocations.setBudget(now, min(window-s.pacer.weight, 2*maxWindowWeight-s.revocations.windowWeight))
+	s.revocations.setBudget(now, min(window-s.pacer.weight, 2*unreleasedLimit-s.revocations.windowWeight))
 }
 
 // IsEntryDue reports whether queued writes fit into the window, or the floor must advance.
@@ -163,6 +166,7 @@ func (s *Sequencer) ObserveProgress(now clock.Ticks, releasedIndex uint64, repli
 		queueDelay = maxSharedQueueDelay
 	}
 	s.pacer.observeProgress(now, releasedIndex, replicas, queueDelay)
+	s.saturation.baseDelay = s.pacer.baseDelay
 	s.saturation.observeQueue(now, s.ordinary.getSingleBacklog())
 	for ; len(s.window) > 0 && s.window[0].index != 0 && s.window[0].index <= releasedIndex; s.window = s.window[1:] {
 		s.costs.releaseMemberships(&s.window[0])
