@@ -44,7 +44,7 @@ func sendUnaryAttempt[Response any](ctx context.Context, target *replica, reques
 	response := new(Response)
 	// gRPC fills in the peer if and only if the request got a stream on a connection.
 	var remote peer.Peer
-	if err := target.invokeMethod(ctx, request.method, request.request, response, &remote); err != nil {
+	if err := target.invokeMethod(ctx, request, response, &remote); err != nil {
 		outcome.err = target.convertError(err)
 		outcome.isAmbiguous = remote.Addr != nil && isAmbiguousError(outcome.err)
 	} else if outcome.response = response; request.isPartial != nil && request.isPartial(response) {

@@ -156,7 +156,8 @@ func (r *fakeReplica) startServer() {
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	r.stopDirectStreams = cancel
-	server := grpc.NewServer(grpc.Creds(fakeCredentials{credentials.NewTLS(tlsConfig), ctx, r}), grpc.WaitForHandlers(true))
+	server := grpc.NewServer(grpc.Creds(fakeCredentials{credentials.NewTLS(tlsConfig), ctx, r}), grpc.WaitForHandlers(true),
+		grpc.MaxConcurrentStreams(fakeMaxStreamCount))
 	pb.RegisterPermissionServiceServer(server, r)
 	pb.RegisterAdminServiceServer(server, r)
 	pb.RegisterAuditServiceServer(server, r)

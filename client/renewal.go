@@ -82,6 +82,9 @@ type callConnection struct {
 	certificateLifetime, superseded context.Context
 	supersede                       context.CancelFunc
 	watchCount                      atomic.Int32
+	// callCount counts the unary calls in progress, except single revocations.
+	callCount   atomic.Int64
+	revocations revocationConnection
 }
 
 // replaceConnection closes the previous connection, if any, once the calls on it have timed out.

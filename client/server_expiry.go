@@ -54,8 +54,14 @@ func refuseExpiredServers(config *tls.Config) *tls.Config {
 
 // invokeMethod sends one attempt at a unary call. An expired server gets those that decide no access, on a connection
 // of their own: a caller with a wrong clock must be able to revoke, and an operator to renew the certificate.
-func (r *replica) invokeMethod(ctx context.Context, method string, request, response any, remote *peer.Peer) error {
-	err := r.connection.Load().Invoke(ctx, method, request, response, grpc.Peer(remote))
+func (r *replica) invokeMethod(ctx context.Context, sent call, response any, remote *peer.Peer) error {
+	method, request, current := sent.method, sent.request, r.connection.Load()
+	isRevocation := sent.hedging == revocationHedging
+	if !isRevocation {
+		current.callCount.Add(1)
+		defer current.callCount.Add(-1)
+	}
+	err := r.selectConnection(current, isRevocation).Invoke(ctx, method, request, response, grpc.Peer(remote))
 	if err == nil || remote.Addr != nil || !strings.Contains(err.Error(), serverExpiryMessage) || slices.Contains(decisionMethods, method) {
 		return err
 	}

@@ -41,6 +41,9 @@ type Options struct {
 	// FlushSize is how much log is applied before Compact flushes the state. It
 	// bounds the replay at a restart. The default is 2 MiB.
 	FlushSize uint64
+	// MaxFlushSize replaces FlushSize for flushSpacing calls of Compact after a flush, because frequent flushes
+	// multiply the work of compactions. The default is 16 MiB if FlushSize has its default, and otherwise FlushSize.
+	MaxFlushSize uint64
 	// TailSize is how much flushed log Compact retains for replicas that lag or
 	// have just installed an image. The default is 64 MiB.
 	TailSize uint64
@@ -59,6 +62,7 @@ func (o *Options) setDefaults() {
 	if o.Logger == nil {
 		o.Logger = slog.New(slog.DiscardHandler)
 	}
+	o.MaxFlushSize = cmp.Or(o.MaxFlushSize, o.FlushSize, 16<<20)
 	o.FlushSize = cmp.Or(o.FlushSize, 2<<20)
 	if o.TailSize == 0 {
 		o.TailSize, o.TailSizePerGrant = 64<<20, cmp.Or(o.TailSizePerGrant, 16)
@@ -103,7 +107,9 @@ type Disk struct {
 
 	// compactMutex serializes Compact, Install and Close.
 	compactMutex sync.Mutex
-	flushedIndex atomic.Uint64 // the state is durable up to at least this index; >= index.base.index
+	// flushCountdown is the rest of flushSpacing. compactMutex guards it.
+	flushCountdown int
+	flushedIndex   atomic.Uint64 // the state is durable up to at least this index; >= index.base.index
 
 	// rewriteMutex is held exclusively while stored entries are deleted or
 	// replaced, so a reader of the log store that shares it sees exactly the
@@ -210,6 +216,9 @@ func (d *Disk) commitLog(batch kv.Batch, metadata Metadata, logEnd position, syn
 	return metadata, nil
 }
 
+// flushSpacing is in calls of Compact, of which a replica makes one a second.
+const flushSpacing = 8
+
 // Compact flushes the state once Options.FlushSize of log has been applied, and
 // then drops the log that is more than Options.TailSize behind the flush.
 // It drops no entry after maxIndex.
@@ -223,9 +232,11 @@ func (d *Disk) Compact(maxIndex uint64) error {
 	d.mutex.RLock()
 	unflushedSize := d.index.getSize(d.flushedIndex.Load(), appliedIndex)
 	d.mutex.RUnlock()
-	if unflushedSize < d.options.FlushSize {
+	d.flushCountdown = max(d.flushCountdown-1, 0)
+	if unflushedSize < d.options.FlushSize || d.flushCountdown > 0 && unflushedSize < d.options.MaxFlushSize {
 		return nil
 	}
+	d.flushCountdown = flushSpacing
 	if err := d.state.Load().store.Flush(); err != nil {
 		return d.recordFailure(fmt.Errorf("flush state: %w", err))
 	}

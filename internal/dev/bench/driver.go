@@ -16,7 +16,7 @@ import (
 	"golang.org/x/sys/cpu"
 
 	pb "polaris.example/grantd/api/grantdv1"
-	"polaris.example/grantd/internal/base/window"
+	"polaris.example/grantd/internal/base/loadwindow"
 	"polaris.example/grantd/internal/dev/history"
 )
 
@@ -141,7 +141,7 @@ func (d *Driver) loadPlannedGrants(
 	ctx context.Context, grantCount int, onProgress func(grantCount int), plan func(now history.Time) *plannedWrite,
 ) error {
 	group, groupContext := errgroup.WithContext(ctx)
-	sendWindow := window.New(max(1, loadConcurrency/d.shardCount) * loadBatchSize)
+	sendWindow := loadwindow.New(max(1, loadConcurrency/d.shardCount) * loadBatchSize)
 	for batchNumber, remaining := 0, grantCount; remaining > 0 && groupContext.Err() == nil; batchNumber++ {
 		// The first batches are small, so that a small population also has parents to delegate from.
 		batch := make([]*plannedWrite, min(remaining, loadBatchSize, familySize+batchNumber*batchNumber))

@@ -24,7 +24,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	pb "polaris.example/grantd/api/grantdv1"
-	"polaris.example/grantd/internal/base/window"
+	"polaris.example/grantd/internal/base/loadwindow"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/model/writekind"
 	"polaris.example/grantd/internal/state"
@@ -166,7 +166,7 @@ func (i *Importer) Send(ctx context.Context, input io.Reader, writer Writer) err
 	}
 	options := &pb.ImportOptions{LastExpiresAt: timestamppb.New(i.lastExpiresAt), IncludeRevokedSubjects: i.IncludeRevokedSubjects}
 	group, groupContext := errgroup.WithContext(ctx)
-	sendWindow := window.New(minPendingRowCount)
+	sendWindow := loadwindow.New(minPendingRowCount)
 	var pending batch
 	flushBatch := func() {
 		full := pending

@@ -69,7 +69,7 @@ func TestEachRowIsCountedOnceAndCarriesTheLastExpiry(t *testing.T) {
 }
 
 func TestFailureThatIsNotAboutARowStopsTheImport(t *testing.T) {
-	const rowCount = 3 * (minPendingRowCount / batchRowCount) * batchRowCount
+	const rowCount = 3 * minPendingRowCount
 	for _, reason := range []string{apierror.PermissionDenied, apierror.OutcomeUnknown} {
 		summary, errorLines, writer, err := runImport(t, strings.Repeat("a,"+reason+",read,2030-01-01T00:00:00Z\n", rowCount))
 		if apierror.From(err).Reason != reason || summary.UnsentCount != rowCount || len(errorLines) != 0 || len(writer.requests) == rowCount {

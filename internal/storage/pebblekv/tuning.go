@@ -1,6 +1,8 @@
 package pebblekv
 
 import (
+	"runtime"
+
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 
@@ -14,7 +16,7 @@ const formatVersion = pebble.FormatValueSeparation
 
 // newPebbleOptions tunes a store for a replica with two cores, on which checks
 // have priority and most memory belongs to the check index. journal/decisions/storage.md,
-// journal/decisions/restart.md and journal/decisions/background-work.md have the measurements.
+// journal/decisions/restart.md, journal/decisions/background-work.md and journal/decisions/write-path.md have the measurements.
 func (s *store) newPebbleOptions() *pebble.Options {
 	options := &pebble.Options{
 		FS:                 s.files,
@@ -43,9 +45,12 @@ func (s *store) newPebbleOptions() *pebble.Options {
 	options.Experimental.CompactionScheduler = scheduler
 	options.EventListener.FlushEnd = scheduler.countFlush
 	options.DisableWAL = true
-	options.CacheSize = 80 << 20 // memtables are charged to the cache
-	options.MemTableSize = 16 << 20
-	options.L0CompactionThreshold = 24 // twice the number of flushes that one compaction merges
+	// Compactions cost in proportion to the number of flushes. A memtable reaches its size only under load.
+	coreCount := min(max(runtime.GOMAXPROCS(0), 2), 8)
+	options.MemTableSize = uint64(min(coreCount, 4)) * (16 << 20)
+	options.MemTableStopWritesThreshold = 4
+	options.CacheSize = 2*int64(options.MemTableSize) + int64(coreCount)*(24<<20) // memtables are charged to the cache
+	options.L0CompactionThreshold = 24                                            // twice the number of flushes that one compaction merges
 	options.Experimental.SpanPolicyFunc = splitAtFirstByte
 	options.LBaseMaxBytes = 64 << 20 // each compaction of level 0 rewrites the listings in the base level
 	options.TargetFileSizes[0] = 8 << 20

@@ -1,4 +1,4 @@
-package window
+package loadwindow
 
 import (
 	"sync"

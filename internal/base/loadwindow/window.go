@@ -1,6 +1,6 @@
-// Package window bounds the concurrent batches of a bulk load by its throughput. A fixed
+// Package loadwindow bounds the concurrent batches of a bulk load by its throughput. A fixed
 // bound would either limit a load over long round trips, or make a slow cluster's batches time out.
-package window
+package loadwindow
 
 import (
 	"sync"
