@@ -1,0 +1,99 @@
+/*
+ * The disks that a cold start of six voters needs: internal/protocol/recovery/voter_sets.go.
+ *
+ * Entries 1 and 2 reduce the membership to voters 0-3, and entries 4 and 5 expand it again. Entries 3 and 6 are writes.
+ * Any machines then reboot, so their disks are unverified. Each of those may have been restored. With IMAGE, only one was,
+ * and a verified disk belongs to a memory image. The property:
+ *
+ *   - If the cold start needs no operator, the longest log has every committed entry.
+ *
+ * There is one term, so a log is its length. coldstart.pml has the elections and the phases of a cold start.
+ */
+
+#define VOTERS 6
+#define MEMBERS 4
+#define ENTRIES 6
+
+/* The halves of the membership that is applied at an index. */
+#define HAS_SIX(index) ((index) < 2 || (index) > 3)
+#define HAS_FOUR(index) ((index) > 0 && (index) < 5)
+
+/* A leader proposes a change only once it has applied the previous one, and each append carries its commit index. */
+#define MIN_APPLIED(length) ((length) >= 5 -> 4 : ((length) == 4 -> 2 : ((length) >= 2 -> 1 : 0)))
+
+byte logLengths[VOTERS], commitIndex;
+byte voter, voterCount, memberCount, length, winningLength, appliedIndex;
+bool hasImage, hasRestore, needsSix, needsFour;
+
+#ifdef IMAGE
+#define MAY_RESTORE !hasRestore
+#define MAY_RESUME !hasImage
+#else
+#define MAY_RESTORE true
+#define MAY_RESUME false
+#endif
+
+init {
+	do
+	:: atomic {
+		/* By symmetry, the lengths descend among voters 0-3, and among the others. */
+		commitIndex < ENTRIES;
+		select (voter : 0 .. VOTERS - 1);
+		logLengths[voter] = (voter % MEMBERS == 0 -> commitIndex + 1 : logLengths[voter - 1]);
+		voter = 0
+	}
+	:: atomic {
+		/* The leader counts by any membership that it can have applied. */
+		length = MIN_APPLIED(commitIndex + 1);
+		select (appliedIndex : length .. commitIndex);
+		for (voter : 0 .. VOTERS - 1) {
+			voterCount = voterCount + (logLengths[voter] > commitIndex);
+			memberCount = memberCount + (voter < MEMBERS && logLengths[voter] > commitIndex)
+		}
+		commitIndex = commitIndex + ((!HAS_SIX(appliedIndex) || voterCount >= 4) && (!HAS_FOUR(appliedIndex) || memberCount >= 3));
+		voter = 0; voterCount = 0; memberCount = 0; length = 0; appliedIndex = 0
+	}
+	:: break
+	od;
+
+	/* voterCount and memberCount now count the verified disks. */
+	for (voter : 0 .. VOTERS - 1) {
+		atomic {
+			length = logLengths[voter];
+			if
+			:: if
+			   :: skip
+			   :: MAY_RESUME -> hasImage = true; select (length : 0 .. logLengths[voter])
+			   fi;
+			   voterCount++; memberCount = memberCount + (voter < MEMBERS)
+			:: MAY_RESTORE -> hasRestore = true; select (length : 0 .. logLengths[voter])
+			:: skip
+			fi;
+			winningLength = (length > winningLength -> length : winningLength);
+			logLengths[voter] = 0; length = 0
+		}
+	}
+
+	atomic {
+		length = MIN_APPLIED(winningLength);
+		select (appliedIndex : length .. (winningLength < commitIndex -> winningLength : commitIndex));
+#ifdef MUTANT_IGNORE_UNAPPLIED_CHANGES
+		for (length : appliedIndex .. appliedIndex) {
+#else
+		for (length : appliedIndex .. winningLength) {
+#endif
+			needsSix = needsSix || HAS_SIX(length);
+			needsFour = needsFour || HAS_FOUR(length)
+		}
+#ifdef MUTANT_COUNT_AMONG_ALL_VOTERS
+		needsSix = true; needsFour = false;
+#endif
+#ifdef MUTANT_COUNT_AMONG_FOUR
+		needsSix = false; needsFour = true;
+#endif
+#ifdef MUTANT_ONE_VERIFIED_MEMBER
+		memberCount++;
+#endif
+		assert(needsSix && voterCount < 3 || needsFour && memberCount < 2 || winningLength >= commitIndex)
+	}
+}
