@@ -77,14 +77,8 @@ init {
 	atomic {
 		length = MIN_APPLIED(winningLength);
 		select (appliedIndex : length .. (winningLength < commitIndex -> winningLength : commitIndex));
-#ifdef MUTANT_IGNORE_UNAPPLIED_CHANGES
-		for (length : appliedIndex .. appliedIndex) {
-#else
-		for (length : appliedIndex .. winningLength) {
-#endif
-			needsSix = needsSix || HAS_SIX(length);
-			needsFour = needsFour || HAS_FOUR(length)
-		}
+		needsSix = HAS_SIX(appliedIndex);
+		needsFour = HAS_FOUR(appliedIndex);
 #ifdef MUTANT_COUNT_AMONG_ALL_VOTERS
 		needsSix = true; needsFour = false;
 #endif

@@ -1083,6 +1083,8 @@ type GetStatusResponse struct {
 	// True while grants wait for AcceptGrants after a recovery with data loss.
 	GrantsSuspended bool          `protobuf:"varint,18,opt,name=grants_suspended,json=grantsSuspended,proto3" json:"grants_suspended,omitempty"`
 	Nodes           []*NodeStatus `protobuf:"bytes,19,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	// The voters that decide, as of applied_index. Unset before the first boot.
+	Membership *MembershipStatus `protobuf:"bytes,310,opt,name=membership,proto3" json:"membership,omitempty"`
 	// The newest committed record that the replica knows; unset while its generation is 0.
 	TrustRecord *TrustRecord `protobuf:"bytes,270,opt,name=trust_record,json=trustRecord,proto3" json:"trust_record,omitempty"`
 	// The SHA-256 of the DER SubjectPublicKeyInfo of the replica's server certificate.
@@ -1312,6 +1314,13 @@ func (x *GetStatusResponse) GetGrantsSuspended() bool {
 func (x *GetStatusResponse) GetNodes() []*NodeStatus {
 	if x != nil {
 		return x.Nodes
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetMembership() *MembershipStatus {
+	if x != nil {
+		return x.Membership
 	}
 	return nil
 }
@@ -2237,6 +2246,97 @@ func (x *ConfirmerStatus) GetRoundTrip() *durationpb.Duration {
 	return nil
 }
 
+// MembershipStatus describes the Raft membership that a replica has applied.
+type MembershipStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The log index of its last change.
+	Index uint64 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	// The names of the voters that count in quorums, once a change in progress has ended.
+	Voters []string `protobuf:"bytes,2,rep,name=voters,proto3" json:"voters,omitempty"`
+	// How many of those form a quorum.
+	QuorumSize uint32 `protobuf:"varint,3,opt,name=quorum_size,json=quorumSize,proto3" json:"quorum_size,omitempty"`
+	// The two voters that a reduction has removed. Empty unless the membership is reduced.
+	StandbyVoters []string `protobuf:"bytes,4,rep,name=standby_voters,json=standbyVoters,proto3" json:"standby_voters,omitempty"`
+	// A rejoin, reduction, expansion or promotion is in progress.
+	Changing bool `protobuf:"varint,5,opt,name=changing,proto3" json:"changing,omitempty"`
+	// How many more of the voters that answer this replica may fail at once without an outage. Negative without a quorum.
+	ToleratedFailureCount int32 `protobuf:"varint,6,opt,name=tolerated_failure_count,json=toleratedFailureCount,proto3" json:"tolerated_failure_count,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
+}
+
+func (x *MembershipStatus) Reset() {
+	*x = MembershipStatus{}
+	mi := &file_grantd_v1_cluster_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MembershipStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MembershipStatus) ProtoMessage() {}
+
+func (x *MembershipStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_grantd_v1_cluster_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MembershipStatus.ProtoReflect.Descriptor instead.
+func (*MembershipStatus) Descriptor() ([]byte, []int) {
+	return file_grantd_v1_cluster_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *MembershipStatus) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *MembershipStatus) GetVoters() []string {
+	if x != nil {
+		return x.Voters
+	}
+	return nil
+}
+
+func (x *MembershipStatus) GetQuorumSize() uint32 {
+	if x != nil {
+		return x.QuorumSize
+	}
+	return 0
+}
+
+func (x *MembershipStatus) GetStandbyVoters() []string {
+	if x != nil {
+		return x.StandbyVoters
+	}
+	return nil
+}
+
+func (x *MembershipStatus) GetChanging() bool {
+	if x != nil {
+		return x.Changing
+	}
+	return false
+}
+
+func (x *MembershipStatus) GetToleratedFailureCount() int32 {
+	if x != nil {
+		return x.ToleratedFailureCount
+	}
+	return 0
+}
+
 // Revision identifies one change of the record.
 type TrustRecord_Revision struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2248,7 +2348,7 @@ type TrustRecord_Revision struct {
 
 func (x *TrustRecord_Revision) Reset() {
 	*x = TrustRecord_Revision{}
-	mi := &file_grantd_v1_cluster_proto_msgTypes[22]
+	mi := &file_grantd_v1_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2260,7 +2360,7 @@ func (x *TrustRecord_Revision) String() string {
 func (*TrustRecord_Revision) ProtoMessage() {}
 
 func (x *TrustRecord_Revision) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_cluster_proto_msgTypes[22]
+	mi := &file_grantd_v1_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2306,7 +2406,7 @@ type TrustRecord_Machine struct {
 
 func (x *TrustRecord_Machine) Reset() {
 	*x = TrustRecord_Machine{}
-	mi := &file_grantd_v1_cluster_proto_msgTypes[23]
+	mi := &file_grantd_v1_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2318,7 +2418,7 @@ func (x *TrustRecord_Machine) String() string {
 func (*TrustRecord_Machine) ProtoMessage() {}
 
 func (x *TrustRecord_Machine) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_cluster_proto_msgTypes[23]
+	mi := &file_grantd_v1_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2378,7 +2478,7 @@ type TrustRecord_Authority struct {
 
 func (x *TrustRecord_Authority) Reset() {
 	*x = TrustRecord_Authority{}
-	mi := &file_grantd_v1_cluster_proto_msgTypes[24]
+	mi := &file_grantd_v1_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2390,7 +2490,7 @@ func (x *TrustRecord_Authority) String() string {
 func (*TrustRecord_Authority) ProtoMessage() {}
 
 func (x *TrustRecord_Authority) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_cluster_proto_msgTypes[24]
+	mi := &file_grantd_v1_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2522,7 +2622,7 @@ const file_grantd_v1_cluster_proto_rawDesc = "" +
 	"\x13ConfirmDisksRequest\"\x16\n" +
 	"\x14ConfirmDisksResponse\"F\n" +
 	"\x10GetStatusRequest\x122\n" +
-	"\x15include_peer_statuses\x18\x01 \x01(\bR\x13includePeerStatuses\"\xa7\x13\n" +
+	"\x15include_peer_statuses\x18\x01 \x01(\bR\x13includePeerStatuses\"\xe5\x13\n" +
 	"\x11GetStatusResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x1d\n" +
@@ -2547,7 +2647,10 @@ const file_grantd_v1_cluster_proto_rawDesc = "" +
 	"\vgrant_count\x18\x11 \x01(\x04R\n" +
 	"grantCount\x12)\n" +
 	"\x10grants_suspended\x18\x12 \x01(\bR\x0fgrantsSuspended\x12+\n" +
-	"\x05nodes\x18\x13 \x03(\v2\x15.grantd.v1.NodeStatusR\x05nodes\x12:\n" +
+	"\x05nodes\x18\x13 \x03(\v2\x15.grantd.v1.NodeStatusR\x05nodes\x12<\n" +
+	"\n" +
+	"membership\x18\xb6\x02 \x01(\v2\x1b.grantd.v1.MembershipStatusR\n" +
+	"membership\x12:\n" +
 	"\ftrust_record\x18\x8e\x02 \x01(\v2\x16.grantd.v1.TrustRecordR\vtrustRecord\x12\x1e\n" +
 	"\n" +
 	"server_key\x18\x8f\x02 \x01(\fR\tserverKey\x12*\n" +
@@ -2665,7 +2768,15 @@ const file_grantd_v1_cluster_proto_rawDesc = "" +
 	"\vUNREACHABLE\x10\x02\x12\f\n" +
 	"\bREFUSING\x10\x03\x12\r\n" +
 	"\tSAME_ZONE\x10\x04\x12\v\n" +
-	"\aNO_ZONE\x10\x05B%Z#polaris.example/grantd/api/grantdv1b\x06proto3"
+	"\aNO_ZONE\x10\x05\"\xdc\x01\n" +
+	"\x10MembershipStatus\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
+	"\x06voters\x18\x02 \x03(\tR\x06voters\x12\x1f\n" +
+	"\vquorum_size\x18\x03 \x01(\rR\n" +
+	"quorumSize\x12%\n" +
+	"\x0estandby_voters\x18\x04 \x03(\tR\rstandbyVoters\x12\x1a\n" +
+	"\bchanging\x18\x05 \x01(\bR\bchanging\x126\n" +
+	"\x17tolerated_failure_count\x18\x06 \x01(\x05R\x15toleratedFailureCountB%Z#polaris.example/grantd/api/grantdv1b\x06proto3"
 
 var (
 	file_grantd_v1_cluster_proto_rawDescOnce sync.Once
@@ -2680,7 +2791,7 @@ func file_grantd_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_grantd_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_grantd_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_grantd_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_grantd_v1_cluster_proto_goTypes = []any{
 	(TrustRecord_Authority_State)(0), // 0: grantd.v1.TrustRecord.Authority.State
 	(ProofStatus_Kind)(0),            // 1: grantd.v1.ProofStatus.Kind
@@ -2707,19 +2818,20 @@ var file_grantd_v1_cluster_proto_goTypes = []any{
 	(*NodeStatus)(nil),               // 22: grantd.v1.NodeStatus
 	(*ProofStatus)(nil),              // 23: grantd.v1.ProofStatus
 	(*ConfirmerStatus)(nil),          // 24: grantd.v1.ConfirmerStatus
-	(*TrustRecord_Revision)(nil),     // 25: grantd.v1.TrustRecord.Revision
-	(*TrustRecord_Machine)(nil),      // 26: grantd.v1.TrustRecord.Machine
-	(*TrustRecord_Authority)(nil),    // 27: grantd.v1.TrustRecord.Authority
-	(*timestamppb.Timestamp)(nil),    // 28: google.protobuf.Timestamp
-	(*Error)(nil),                    // 29: grantd.v1.Error
-	(*Interval)(nil),                 // 30: grantd.v1.Interval
-	(*durationpb.Duration)(nil),      // 31: google.protobuf.Duration
+	(*MembershipStatus)(nil),         // 25: grantd.v1.MembershipStatus
+	(*TrustRecord_Revision)(nil),     // 26: grantd.v1.TrustRecord.Revision
+	(*TrustRecord_Machine)(nil),      // 27: grantd.v1.TrustRecord.Machine
+	(*TrustRecord_Authority)(nil),    // 28: grantd.v1.TrustRecord.Authority
+	(*timestamppb.Timestamp)(nil),    // 29: google.protobuf.Timestamp
+	(*Error)(nil),                    // 30: grantd.v1.Error
+	(*Interval)(nil),                 // 31: grantd.v1.Interval
+	(*durationpb.Duration)(nil),      // 32: google.protobuf.Duration
 }
 var file_grantd_v1_cluster_proto_depIdxs = []int32{
 	3,  // 0: grantd.v1.TrustRecord.nodes:type_name -> grantd.v1.Node
-	26, // 1: grantd.v1.TrustRecord.machines:type_name -> grantd.v1.TrustRecord.Machine
-	25, // 2: grantd.v1.TrustRecord.last_removal:type_name -> grantd.v1.TrustRecord.Revision
-	27, // 3: grantd.v1.TrustRecord.authorities:type_name -> grantd.v1.TrustRecord.Authority
+	27, // 1: grantd.v1.TrustRecord.machines:type_name -> grantd.v1.TrustRecord.Machine
+	26, // 2: grantd.v1.TrustRecord.last_removal:type_name -> grantd.v1.TrustRecord.Revision
+	28, // 3: grantd.v1.TrustRecord.authorities:type_name -> grantd.v1.TrustRecord.Authority
 	5,  // 4: grantd.v1.TrustRecord.retirements:type_name -> grantd.v1.ServerKeyRetirement
 	5,  // 5: grantd.v1.ServerKeyChange.retirements:type_name -> grantd.v1.ServerKeyRetirement
 	3,  // 6: grantd.v1.PutNodeRequest.node:type_name -> grantd.v1.Node
@@ -2728,43 +2840,44 @@ var file_grantd_v1_cluster_proto_depIdxs = []int32{
 	6,  // 9: grantd.v1.RemoveNodeRequest.server_keys:type_name -> grantd.v1.ServerKeyChange
 	3,  // 10: grantd.v1.StageNodeRequest.node:type_name -> grantd.v1.Node
 	6,  // 11: grantd.v1.StageNodeRequest.server_keys:type_name -> grantd.v1.ServerKeyChange
-	28, // 12: grantd.v1.GetStatusResponse.time_floor:type_name -> google.protobuf.Timestamp
-	29, // 13: grantd.v1.GetStatusResponse.error:type_name -> grantd.v1.Error
-	30, // 14: grantd.v1.GetStatusResponse.interval:type_name -> grantd.v1.Interval
-	31, // 15: grantd.v1.GetStatusResponse.lease_remaining:type_name -> google.protobuf.Duration
+	29, // 12: grantd.v1.GetStatusResponse.time_floor:type_name -> google.protobuf.Timestamp
+	30, // 13: grantd.v1.GetStatusResponse.error:type_name -> grantd.v1.Error
+	31, // 14: grantd.v1.GetStatusResponse.interval:type_name -> grantd.v1.Interval
+	32, // 15: grantd.v1.GetStatusResponse.lease_remaining:type_name -> google.protobuf.Duration
 	22, // 16: grantd.v1.GetStatusResponse.nodes:type_name -> grantd.v1.NodeStatus
-	4,  // 17: grantd.v1.GetStatusResponse.trust_record:type_name -> grantd.v1.TrustRecord
-	23, // 18: grantd.v1.GetStatusResponse.proof:type_name -> grantd.v1.ProofStatus
-	28, // 19: grantd.v1.GetStatusResponse.last_log_floor:type_name -> google.protobuf.Timestamp
-	28, // 20: grantd.v1.GetStatusResponse.server_certificate_expires_at:type_name -> google.protobuf.Timestamp
-	28, // 21: grantd.v1.GetStatusResponse.ca_certificate_expires_at:type_name -> google.protobuf.Timestamp
-	30, // 22: grantd.v1.GetStatusResponse.witness_interval:type_name -> grantd.v1.Interval
-	21, // 23: grantd.v1.GetStatusResponse.authorities:type_name -> grantd.v1.AuthorityStatus
-	20, // 24: grantd.v1.GetStatusResponse.audit_archive:type_name -> grantd.v1.AuditArchiveStatus
-	19, // 25: grantd.v1.GetStatusResponse.log_archive:type_name -> grantd.v1.LogArchiveStatus
-	18, // 26: grantd.v1.GetStatusResponse.resources:type_name -> grantd.v1.ResourceStatus
-	31, // 27: grantd.v1.GetStatusResponse.max_clock_uncertainty:type_name -> google.protobuf.Duration
-	31, // 28: grantd.v1.GetStatusResponse.running_sync_duration:type_name -> google.protobuf.Duration
-	17, // 29: grantd.v1.GetStatusResponse.peer_statuses:type_name -> grantd.v1.GetStatusResponse
-	28, // 30: grantd.v1.AuditArchiveStatus.oldest_time:type_name -> google.protobuf.Timestamp
-	28, // 31: grantd.v1.AuthorityStatus.expires_at:type_name -> google.protobuf.Timestamp
-	31, // 32: grantd.v1.AuthorityStatus.idle_duration:type_name -> google.protobuf.Duration
-	3,  // 33: grantd.v1.NodeStatus.node:type_name -> grantd.v1.Node
-	30, // 34: grantd.v1.NodeStatus.interval:type_name -> grantd.v1.Interval
-	3,  // 35: grantd.v1.NodeStatus.committed_node:type_name -> grantd.v1.Node
-	3,  // 36: grantd.v1.NodeStatus.rejected_node:type_name -> grantd.v1.Node
-	1,  // 37: grantd.v1.ProofStatus.kind:type_name -> grantd.v1.ProofStatus.Kind
-	24, // 38: grantd.v1.ProofStatus.confirmers:type_name -> grantd.v1.ConfirmerStatus
-	2,  // 39: grantd.v1.ConfirmerStatus.state:type_name -> grantd.v1.ConfirmerStatus.State
-	31, // 40: grantd.v1.ConfirmerStatus.round_trip:type_name -> google.protobuf.Duration
-	28, // 41: grantd.v1.TrustRecord.Revision.time_floor:type_name -> google.protobuf.Timestamp
-	25, // 42: grantd.v1.TrustRecord.Machine.last_change:type_name -> grantd.v1.TrustRecord.Revision
-	0,  // 43: grantd.v1.TrustRecord.Authority.state:type_name -> grantd.v1.TrustRecord.Authority.State
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	25, // 17: grantd.v1.GetStatusResponse.membership:type_name -> grantd.v1.MembershipStatus
+	4,  // 18: grantd.v1.GetStatusResponse.trust_record:type_name -> grantd.v1.TrustRecord
+	23, // 19: grantd.v1.GetStatusResponse.proof:type_name -> grantd.v1.ProofStatus
+	29, // 20: grantd.v1.GetStatusResponse.last_log_floor:type_name -> google.protobuf.Timestamp
+	29, // 21: grantd.v1.GetStatusResponse.server_certificate_expires_at:type_name -> google.protobuf.Timestamp
+	29, // 22: grantd.v1.GetStatusResponse.ca_certificate_expires_at:type_name -> google.protobuf.Timestamp
+	31, // 23: grantd.v1.GetStatusResponse.witness_interval:type_name -> grantd.v1.Interval
+	21, // 24: grantd.v1.GetStatusResponse.authorities:type_name -> grantd.v1.AuthorityStatus
+	20, // 25: grantd.v1.GetStatusResponse.audit_archive:type_name -> grantd.v1.AuditArchiveStatus
+	19, // 26: grantd.v1.GetStatusResponse.log_archive:type_name -> grantd.v1.LogArchiveStatus
+	18, // 27: grantd.v1.GetStatusResponse.resources:type_name -> grantd.v1.ResourceStatus
+	32, // 28: grantd.v1.GetStatusResponse.max_clock_uncertainty:type_name -> google.protobuf.Duration
+	32, // 29: grantd.v1.GetStatusResponse.running_sync_duration:type_name -> google.protobuf.Duration
+	17, // 30: grantd.v1.GetStatusResponse.peer_statuses:type_name -> grantd.v1.GetStatusResponse
+	29, // 31: grantd.v1.AuditArchiveStatus.oldest_time:type_name -> google.protobuf.Timestamp
+	29, // 32: grantd.v1.AuthorityStatus.expires_at:type_name -> google.protobuf.Timestamp
+	32, // 33: grantd.v1.AuthorityStatus.idle_duration:type_name -> google.protobuf.Duration
+	3,  // 34: grantd.v1.NodeStatus.node:type_name -> grantd.v1.Node
+	31, // 35: grantd.v1.NodeStatus.interval:type_name -> grantd.v1.Interval
+	3,  // 36: grantd.v1.NodeStatus.committed_node:type_name -> grantd.v1.Node
+	3,  // 37: grantd.v1.NodeStatus.rejected_node:type_name -> grantd.v1.Node
+	1,  // 38: grantd.v1.ProofStatus.kind:type_name -> grantd.v1.ProofStatus.Kind
+	24, // 39: grantd.v1.ProofStatus.confirmers:type_name -> grantd.v1.ConfirmerStatus
+	2,  // 40: grantd.v1.ConfirmerStatus.state:type_name -> grantd.v1.ConfirmerStatus.State
+	32, // 41: grantd.v1.ConfirmerStatus.round_trip:type_name -> google.protobuf.Duration
+	29, // 42: grantd.v1.TrustRecord.Revision.time_floor:type_name -> google.protobuf.Timestamp
+	26, // 43: grantd.v1.TrustRecord.Machine.last_change:type_name -> grantd.v1.TrustRecord.Revision
+	0,  // 44: grantd.v1.TrustRecord.Authority.state:type_name -> grantd.v1.TrustRecord.Authority.State
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_grantd_v1_cluster_proto_init() }
@@ -2779,7 +2892,7 @@ func file_grantd_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_grantd_v1_cluster_proto_rawDesc), len(file_grantd_v1_cluster_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -15,6 +15,7 @@ func newNodeCommand() *cobra.Command {
 		newNodeAddCommand(),
 		newNodeListCommand(),
 		newNodeMoveCommand(),
+		newNodePromoteCommand(),
 		newNodeRemoveCommand(),
 		newNodeReplaceCommand(),
 		newNodeRetireKeysCommand(),
@@ -61,6 +62,26 @@ func describeReplacement(status *pb.NodeStatus) string {
 	default:
 		return ""
 	}
+}
+
+func newNodePromoteCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "promote NAME",
+		Short: "Make a check replica the sixth voter",
+		Long: `Make a check replica the sixth voter, while the cluster serves.
+
+The replica and all five voters must run, and its site must have at most one voter.
+A promotion cannot be undone.`,
+		Example: "  grantd node promote c2 --directory prod",
+	}
+	return newNodeChangeCommand(command, func(ctx context.Context, s *session, request admin.NodeRequest) error {
+		result, err := s.cluster.PromoteNode(ctx, request)
+		if err != nil {
+			return err
+		}
+		return s.printNodeResult(result,
+			fmt.Sprintf("%s is now the sixth voter. Run `grantd node sync` on the config.json of every node.", request.Name))
+	})
 }
 
 func newNodeRemoveCommand() *cobra.Command {

@@ -53,6 +53,3 @@ func (f FaultModel) GetQuorumOverlap() int { return 2*f.GetQuorumSize() - f.Vote
 
 // GetMinVerifiedDiskCount returns the smallest number of disks that includes a member of every quorum.
 func (f FaultModel) GetMinVerifiedDiskCount() int { return f.GetMaxMissingCount() + 1 }
-
-// GetMaxLostDiskCount returns how many disks may be rolled back or emptied without the loss of a committed entry.
-func (f FaultModel) GetMaxLostDiskCount() int { return f.VoterCount - f.GetMinVerifiedDiskCount() }

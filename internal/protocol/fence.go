@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 
+	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/protocol/clock"
 	"polaris.example/grantd/internal/protocol/continuity"
 	"polaris.example/grantd/internal/protocol/recovery"
@@ -25,11 +26,12 @@ func (d *recoveryDriver) getFenceReport(local recovery.Local) (recovery.Report, 
 		return recovery.Report{}, false
 	}
 	ignoredVoters := d.node.links.listIgnoredVoters(d.node.getCluster())
-	const awaited = "a majority that serves, or all five voters: "
+	voterCount := model.NewFaultModel(d.node.nodes).VoterCount
+	awaited := "a majority that serves, or all " + recovery.SpellCount(voterCount) + " voters: "
 	report := recovery.Report{Phase: recovery.PhaseRecovering, OperatorAction: "Start or reconnect the other voters."}
 	switch {
 	case d.node.links.HasUnexplainedStep():
-		report.WaitingFor = fmt.Sprintf("three other voters without a step, or all four: the witness is over %v ahead of this node's timebases, "+
+		report.WaitingFor = fmt.Sprintf("three other voters without a step, or any four: the witness is over %v ahead of this node's timebases, "+
 			"so this machine may have resumed from a memory image", continuity.MaxGap)
 		report.OperatorAction = "Correct the witness if it is wrong, or start or reconnect the other voters."
 	case local.IsFenced && len(ignoredVoters) == 0:

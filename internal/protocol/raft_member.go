@@ -89,8 +89,10 @@ func (m *raftMember) observeApplied() {
 }
 
 // isServing reports whether the replica may answer: it is a voter whose rejoin is complete, or a check replica.
+// A check replica continues to serve during its promotion.
 func (m *raftMember) isServing() bool {
-	return m.Self.GetRole() == wire.Member_VOTER || m.isCheckReplica()
+	return m.Self.GetRole() == wire.Member_VOTER || m.isCheckReplica() ||
+		m.IsOutsideFiveVoters && membership.FindNode(m.node.nodes, m.node.config.Node) != nil
 }
 
 func (m *raftMember) isLeader() bool { return m.leadership != nil }

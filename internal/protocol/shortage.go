@@ -5,9 +5,9 @@ import (
 	"strings"
 
 	pb "polaris.example/grantd/api/grantdv1"
-	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/model/writekind"
+	"polaris.example/grantd/internal/protocol/membership"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -21,7 +21,7 @@ func addsGrant(write *pb.Write) bool {
 
 // surveyResources returns the other voters that are short of resources, and whether a reachable majority is not.
 func surveyResources(n *Node) (lowPeers []string, hasHealthyMajority bool) {
-	healthyCount := 0
+	isHealthy := map[string]bool{}
 	for _, node := range n.nodes {
 		if !node.Voter {
 			continue
@@ -31,10 +31,10 @@ func surveyResources(n *Node) (lowPeers []string, hasHealthyMajority bool) {
 		case peer.IsReachable(n.tick) && peer.ResourcesLow:
 			lowPeers = append(lowPeers, node.Name)
 		case peer.IsReachable(n.tick) || node.Name == n.config.Node:
-			healthyCount++
+			isHealthy[node.Name] = true
 		}
 	}
-	return lowPeers, model.NewFaultModel(n.nodes).IsQuorum(healthyCount)
+	return lowPeers, membership.CountSpareVoters(n.summary.Membership, func(voter *wire.Member) bool { return isHealthy[voter.Node] }) >= 0
 }
 
 // checkResources refuses new grants if n is short of resources, or if every reachable majority has a voter that is.

@@ -48,6 +48,7 @@ func (n *Node) GetStatus() *pb.GetStatusResponse {
 	}
 	status.IndependentCallersIgnored = n.config.HasIndependentCallers && !n.config.canUseCallerClocks()
 	status.ConfirmedCheckCount, status.Proof = n.GetCheckCount(freshness.Confirmation), n.getProofStatus(view, now)
+	status.Membership = getMembershipStatus(n)
 	status.HistoryId = n.summary.GetHistoryID()
 	status.MaxClockUncertainty = durationpb.New(cmp.Or(n.config.MaxUncertainty, clock.DefaultMaxUncertainty))
 	if n.diskWork.IsAppending() {
@@ -89,6 +90,26 @@ func (n *Node) GetStatus() *pb.GetStatusResponse {
 		status.Nodes = append(status.Nodes, nodeStatus)
 	}
 	return status
+}
+
+// getMembershipStatus returns nil if the applied state has no voters.
+func getMembershipStatus(n *Node) *pb.MembershipStatus {
+	current := n.summary.Membership
+	sets := membership.ListVoterSets(current)
+	if sets == nil {
+		return nil
+	}
+	spareCount := membership.CountSpareVoters(current, func(voter *wire.Member) bool {
+		if voter.Node == n.config.Node {
+			return n.member != nil && n.member.RaftID == voter.RaftId
+		}
+		peer := n.peers.GetPeer(voter.Node)
+		return peer.RaftID == voter.RaftId && peer.HasRoundTrip(n.tick)
+	})
+	return &pb.MembershipStatus{
+		Index: current.Index, Voters: sets[0].Nodes, QuorumSize: uint32(model.FaultModel{VoterCount: len(sets[0].Nodes)}.GetQuorumSize()),
+		StandbyVoters: membership.ListStandbyNodes(current), Changing: membership.IsJoint(current), ToleratedFailureCount: int32(spareCount),
+	}
 }
 
 // getLastLogFloor returns the floor after the last entry of the log, or of its readable part.

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/protocol/clock"
 	"polaris.example/grantd/internal/protocol/membership"
 	"polaris.example/grantd/internal/protocol/recovery"
@@ -31,13 +32,18 @@ const leaderlessInterval = 1000 / clock.MillisecondsPerTick
 // catchUpWithoutLeader ends a deadlock of Raft's apply-time membership changes.
 // If only the new voter knows that the leave is committed, the others lack a
 // majority of the outgoing half, and they deny it their votes if their logs are longer.
+// A replica that has missed an expansion or a promotion is in a similar position: it may have the longest log
+// and be unable to campaign, or wait for sync leases that the other voters have ended.
 func (m *raftMember) catchUpWithoutLeader() {
-	if m.consensus == nil || m.isLeader() || !membership.IsJoint(m.Membership) {
+	if m.consensus == nil || m.isLeader() {
 		return
 	}
 	// A fetch postpones a cold start, so failing ones must leave gaps.
 	leader, _ := m.consensus.GetLeader()
-	if elapsed := m.node.tick - leader.HeardAt; elapsed > 0 && elapsed%leaderlessInterval == 0 {
+	if elapsed := m.node.tick - leader.HeardAt; elapsed == 0 || elapsed%leaderlessInterval != 0 {
+		return
+	}
+	if membership.IsJoint(m.Membership) || m.Quorum.GetFaultModel() != model.NewFaultModel(m.node.nodes) {
 		m.node.driver.catchUp(m.RaftID, m.node.summary.Index+1)
 	}
 }

@@ -32,6 +32,12 @@ const (
 	Member_ENTERING Member_Role = 3
 	// A voter of only the old half of a joint membership.
 	Member_LEAVING Member_Role = 4
+	// A voter that a reduction has removed. It is a Raft learner that still answers lease rounds.
+	Member_STANDBY Member_Role = 5
+	// A voter of only the old half, which becomes a standby.
+	Member_DEMOTING Member_Role = 6
+	// A voter of only the new half, which replaces no other. Unlike an entering voter, it grants leases.
+	Member_PROMOTING Member_Role = 7
 )
 
 // Enum value maps for Member_Role.
@@ -42,6 +48,9 @@ var (
 		2: "LEARNER",
 		3: "ENTERING",
 		4: "LEAVING",
+		5: "STANDBY",
+		6: "DEMOTING",
+		7: "PROMOTING",
 	}
 	Member_Role_value = map[string]int32{
 		"ROLE_UNSPECIFIED": 0,
@@ -49,6 +58,9 @@ var (
 		"LEARNER":          2,
 		"ENTERING":         3,
 		"LEAVING":          4,
+		"STANDBY":          5,
+		"DEMOTING":         6,
+		"PROMOTING":        7,
 	}
 )
 
@@ -771,17 +783,20 @@ const file_grantd_wire_v1_log_proto_rawDesc = "" +
 	"\n" +
 	"Membership\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x120\n" +
-	"\amembers\x18\x02 \x03(\v2\x16.grantd.wire.v1.MemberR\amembers\"\xb7\x01\n" +
+	"\amembers\x18\x02 \x03(\v2\x16.grantd.wire.v1.MemberR\amembers\"\xe1\x01\n" +
 	"\x06Member\x12\x17\n" +
 	"\araft_id\x18\x01 \x01(\x06R\x06raftId\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12/\n" +
-	"\x04role\x18\x03 \x01(\x0e2\x1b.grantd.wire.v1.Member.RoleR\x04role\"O\n" +
+	"\x04role\x18\x03 \x01(\x0e2\x1b.grantd.wire.v1.Member.RoleR\x04role\"y\n" +
 	"\x04Role\x12\x14\n" +
 	"\x10ROLE_UNSPECIFIED\x10\x00\x12\t\n" +
 	"\x05VOTER\x10\x01\x12\v\n" +
 	"\aLEARNER\x10\x02\x12\f\n" +
 	"\bENTERING\x10\x03\x12\v\n" +
-	"\aLEAVING\x10\x04\"k\n" +
+	"\aLEAVING\x10\x04\x12\v\n" +
+	"\aSTANDBY\x10\x05\x12\f\n" +
+	"\bDEMOTING\x10\x06\x12\r\n" +
+	"\tPROMOTING\x10\a\"k\n" +
 	"\x10MembershipChange\x12%\n" +
 	"\x0eprevious_index\x18\x01 \x01(\x04R\rpreviousIndex\x120\n" +
 	"\amembers\x18\x02 \x03(\v2\x16.grantd.wire.v1.MemberR\amembers\"\xec\x02\n" +

@@ -38,17 +38,20 @@ func selectNewestStatus(statuses []*pb.GetStatusResponse) *pb.GetStatusResponse 
 // requireMajorityWithout refuses a change that disconnects a voter unless the
 // other voters that answer lease rounds are a majority, which its rejoin needs.
 func requireMajorityWithout(node *pb.Node, status *pb.GetStatusResponse) error {
+	if !membership.HasVote(status, node) {
+		return nil
+	}
 	var reachable, unreachable []string
 	for _, other := range status.GetNodes() {
 		switch name := other.GetNode().GetName(); {
-		case !other.GetNode().GetVoter() || name == node.GetName():
+		case !membership.HasVote(status, other.GetNode()) || name == node.GetName():
 		case other.GetReachable() && !other.GetRepliesMissing():
 			reachable = append(reachable, name)
 		default:
 			unreachable = append(unreachable, name)
 		}
 	}
-	if node.GetVoter() && len(reachable) <= len(unreachable)+1 {
+	if len(reachable) <= len(unreachable)+1 {
 		return fmt.Errorf("voters %q are unreachable, so the cluster would have no majority without %q", unreachable, node.GetName())
 	}
 	return nil

@@ -130,7 +130,7 @@ func hasMajorityWithout(status *pb.GetStatusResponse, name string) bool {
 	margin := 0
 	for _, other := range status.GetNodes() {
 		switch {
-		case !other.GetNode().GetVoter():
+		case !membership.HasVote(status, other.GetNode()):
 		case other.Node.Name != name && other.Reachable && !other.RepliesMissing && other.Interval != nil:
 			margin++
 		default:

@@ -27,6 +27,8 @@ type Leader struct {
 	// swapIndex is the released index as of swapIndexSetAt. A learner must have synced it to replace a voter.
 	swapIndex      uint64
 	swapIndexSetAt clock.Ticks
+	// silentSince has the first tick of each voter's present silence, by node name.
+	silentSince map[string]clock.Ticks
 }
 
 func newLeader(r *Raft, acknowledgements *synclease.Acknowledgements) *Leader {

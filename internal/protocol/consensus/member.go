@@ -41,6 +41,8 @@ type Member struct {
 	Membership   *wire.Membership
 	Quorum       membership.Quorum
 	Self         *wire.Member
+	// IsOutsideFiveVoters is true for a member that is, or that was until its promotion began, a check replica of five voters.
+	IsOutsideFiveVoters bool
 }
 
 // SetApplied records the applied state, and reports whether the membership has changed.
@@ -49,10 +51,11 @@ func (m *Member) SetApplied(index uint64, current *wire.Membership) (isChanged b
 		return false
 	}
 	m.Membership, m.Quorum, m.Self = current, membership.NewQuorum(current), membership.FindMember(current, m.RaftID)
+	m.IsOutsideFiveVoters = m.Self != nil && membership.IsOutsideFiveVoters(current, m.Self.Node)
 	return true
 }
 
-// IsCheckReplica reports whether the replica is a learner that never becomes a voter.
+// IsCheckReplica reports whether the replica is a learner whose node is no voter.
 func (m *Member) IsCheckReplica(cluster election.Cluster) bool {
 	if m.Self.GetRole() != wire.Member_LEARNER {
 		return false

@@ -31,12 +31,13 @@ func (l *Leader) AdmitLearner(node string, raftID uint64) {
 	}
 }
 
-// AdvanceMembership completes rejoins, one swap at a time, and drops the learners of removed nodes.
+// AdvanceMembership completes rejoins, one swap at a time, drops the learners of removed nodes, and changes the number of voters.
 func (l *Leader) AdvanceMembership() {
+	l.observeSilence()
 	if membership.IsJoint(l.member.Membership) {
 		// Once the entering entry is released, no holder counts the old membership alone.
 		if l.replica.GetReleasedIndex() >= l.member.Membership.Index {
-			l.proposeChange(membership.LeaveSwap(l.member.Membership))
+			l.proposeChange(membership.LeaveJoint(l.member.Membership))
 		}
 		return
 	}
@@ -56,6 +57,7 @@ func (l *Leader) AdvanceMembership() {
 			l.proposeChange(membership.EnterSwap(l.member.Membership, voter, member))
 		}
 	}
+	l.resizeMembership()
 }
 
 // IsCaughtUp reports whether the member with raftID follows the log and has synced index.

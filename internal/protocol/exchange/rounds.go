@@ -43,6 +43,10 @@ func (e *Exchange) HandleRequest(now time.Duration, from Identity, request *wire
 		decoded.HonoredDuration = time.Duration(request.HonoredNanos)
 	}
 	reply := e.grantor.HandleRequest(now, from.HolderID, decoded)
+	if e.applied.Quorum.GetFaultModel().GetQuorumOverlap() > 1 {
+		// This reply has no endorsement, so it must not count in an earlier membership, which may have had five voters.
+		reply.BarrierIndex = max(reply.BarrierIndex, e.applied.Membership.Index)
+	}
 	return &wire.LeaseReply{
 		HolderIncarnation: from.Incarnation,
 		Round:             reply.Round,

@@ -1,6 +1,8 @@
 package membership
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"polaris.example/grantd/internal/wire"
@@ -65,14 +67,50 @@ func EnterSwap(current *wire.Membership, voter, learner *wire.Member) Change {
 	return change
 }
 
-// LeaveSwap completes the swap of a joint membership.
-func LeaveSwap(current *wire.Membership) Change {
+// EnterReduction starts to turn voters into standbys. current must not be joint.
+func EnterReduction(current *wire.Membership, voters []*wire.Member) Change {
+	change := newChange(current, func(member *wire.Member) wire.Member_Role {
+		if slices.Contains(voters, member) {
+			return wire.Member_DEMOTING
+		}
+		return member.Role
+	})
+	for _, voter := range voters {
+		change.Raft.Changes = append(change.Raft.Changes, newStep(raftpb.ConfChangeAddLearnerNode, voter.RaftId))
+	}
+	change.Raft.Transition = raftpb.ConfChangeTransitionJointExplicit.Enum()
+	return change
+}
+
+// EnterExpansion starts to make voters of additions, which are standbys or learners of distinct nodes.
+// A learner replaces the standby of its node. current must not be joint.
+func EnterExpansion(current *wire.Membership, additions []*wire.Member) Change {
+	var steps []*raftpb.ConfChangeSingle
+	change := newChange(current, func(member *wire.Member) wire.Member_Role {
+		switch {
+		case slices.Contains(additions, member):
+			steps = append(steps, newStep(raftpb.ConfChangeAddNode, member.RaftId))
+			return wire.Member_PROMOTING
+		case member.Role == wire.Member_STANDBY:
+			steps = append(steps, newStep(raftpb.ConfChangeRemoveNode, member.RaftId))
+			return removed
+		}
+		return member.Role
+	})
+	change.Raft.Changes, change.Raft.Transition = steps, raftpb.ConfChangeTransitionJointExplicit.Enum()
+	return change
+}
+
+// LeaveJoint completes the change of a joint membership.
+func LeaveJoint(current *wire.Membership) Change {
 	return newChange(current, func(member *wire.Member) wire.Member_Role {
 		switch member.Role {
 		case wire.Member_LEAVING:
 			return removed
-		case wire.Member_ENTERING:
+		case wire.Member_ENTERING, wire.Member_PROMOTING:
 			return wire.Member_VOTER
+		case wire.Member_DEMOTING:
+			return wire.Member_STANDBY
 		default:
 			return member.Role
 		}

@@ -1,9 +1,12 @@
 // Package membership interprets the mapping from Raft IDs to nodes, and plans
-// the changes by which a node replaces its Raft ID. It is pure.
+// its changes. It is pure.
 //
 // A node rejoins in three changes: its new ID is added as a learner; the new ID
 // enters and the old one starts leaving (joint consensus); the old ID is
-// dropped. Each half of every membership therefore has one voter per voter node.
+// dropped. Each half of every membership therefore has at most one voter per node.
+//
+// A reduction turns two of six voters into standbys, an expansion restores both, and a promotion adds a sixth
+// voter to five. Each passes through a joint membership too. spec/resize.pml is a model of the first two.
 package membership
 
 import (
@@ -51,15 +54,21 @@ func Format(current *wire.Membership) string {
 // FormatRaftID returns raftID in hexadecimal, as Raft's own log lines show it.
 func FormatRaftID(raftID uint64) string { return strconv.FormatUint(raftID, 16) }
 
-// IsJoint reports whether a voter swap is in progress.
+// IsJoint reports whether a change of the voters is in progress.
 func IsJoint(current *wire.Membership) bool {
-	return len(selectRaftIDs(current, wire.Member_ENTERING)) > 0
+	return len(selectRaftIDs(current, wire.Member_ENTERING, wire.Member_DEMOTING, wire.Member_PROMOTING)) > 0
 }
 
+// The roles of the voters in the new and in the old half of a joint membership.
+var (
+	newHalfRoles = []wire.Member_Role{wire.Member_VOTER, wire.Member_ENTERING, wire.Member_PROMOTING}
+	oldHalfRoles = []wire.Member_Role{wire.Member_VOTER, wire.Member_LEAVING, wire.Member_DEMOTING}
+)
+
 // IsGrantor reports whether member grants leases and clears entries. An
-// entering voter does neither until the swap is complete.
+// entering voter does neither until the swap is complete. A standby does both, but counts in no quorum.
 func IsGrantor(member *wire.Member) bool {
-	return member.GetRole() == wire.Member_VOTER || member.GetRole() == wire.Member_LEAVING
+	return member != nil && member.Role != wire.Member_LEARNER && member.Role != wire.Member_ENTERING
 }
 
 func selectRaftIDs(current *wire.Membership, roles ...wire.Member_Role) []uint64 {
@@ -75,12 +84,13 @@ func selectRaftIDs(current *wire.Membership, roles ...wire.Member_Role) []uint64
 // GetConfState returns the membership in the form that Raft starts from.
 func GetConfState(current *wire.Membership) *raftpb.ConfState {
 	confState := &raftpb.ConfState{
-		Voters:    selectRaftIDs(current, wire.Member_VOTER, wire.Member_ENTERING),
-		Learners:  selectRaftIDs(current, wire.Member_LEARNER),
+		Voters:    selectRaftIDs(current, newHalfRoles...),
+		Learners:  selectRaftIDs(current, wire.Member_LEARNER, wire.Member_STANDBY),
 		AutoLeave: new(false),
 	}
 	if IsJoint(current) {
-		confState.VotersOutgoing = selectRaftIDs(current, wire.Member_VOTER, wire.Member_LEAVING)
+		confState.VotersOutgoing = selectRaftIDs(current, oldHalfRoles...)
+		confState.LearnersNext = selectRaftIDs(current, wire.Member_DEMOTING)
 	}
 	return confState
 }

@@ -23,6 +23,8 @@ type Peer struct {
 	// RepliedAt is when the node last answered a lease round, which takes both directions of the link.
 	RepliedAt clock.Ticks
 	RoundTrip time.Duration
+	// RequestedAt is when the node last sent a lease round.
+	RequestedAt clock.Ticks
 	// ProbedAt is when the node last sent a recovery probe that echoed a status, which takes both directions too.
 	ProbedAt clock.Ticks
 	// MinRound is the first lease round after the node's machine or address changed.
@@ -74,8 +76,14 @@ func (p *Peer) HasRoundTrip(now clock.Ticks) bool {
 	return IsRecent(p.RepliedAt, now, reachableTimeout)
 }
 
+// HasRecentRequest reports whether the hints of ObserveRequest are recent.
+func (p *Peer) HasRecentRequest(now clock.Ticks) bool {
+	return IsRecent(p.RequestedAt, now, reachableTimeout)
+}
+
 // ObserveRequest records the hints in the node's lease request.
 func (p *Peer) ObserveRequest(now clock.Ticks, request *wire.LeaseRequest) {
+	p.RequestedAt = now
 	p.ClockValidAt, p.LeaderCost = 0, time.Duration(request.LeaderCostNanos)
 	p.QuorumRoundTrip = time.Duration(request.QuorumRoundTripNanos)
 	p.RelayRaftID, p.CommitTiming = request.RelayRaftId, request.CommitTiming

@@ -99,25 +99,26 @@ func (c comparison) compareTails(offer *wire.Offer) int {
 // canDiscardTail reports whether no released entry is lost if the log of conflicting replaces the tail of offer.
 // A released entry was cleared by a node that is no memory image, so a node that has cleared nothing is not its last holder.
 func (c comparison) canDiscardTail(offer, conflicting *wire.Offer) bool {
-	return offer.Log.GetIsTailUncleared() || c.excludesOtherVersions(conflicting)
+	return offer.Log.GetIsTailUncleared() || c.excludesOtherVersions(conflicting, offer)
 }
 
-// excludesOtherVersions reports whether too many disks agree with the log of offer for a quorum to have held a conflicting entry.
+// excludesOtherVersions reports whether too many disks agree with the log of offer for a quorum to have held an entry of rival.
 // Only disks that their marks prove count, because a recent disk can be a restored snapshot.
 // One of those can be the memory image that caused the conflict, and may have forgotten that entry.
-func (c comparison) excludesOtherVersions(offer *wire.Offer) bool {
+func (c comparison) excludesOtherVersions(offer, rival *wire.Offer) bool {
 	if !c.isComplete() {
 		return false
 	}
-	offers, agreeingCount := c.listOffers(), 0
+	offers := c.listOffers()
 	unverified := listUnverifiedDisks(offers)
+	var disagreeing []int
 	for position, other := range offers {
 		isProved := other.GetEvidence().GetProved() && !slices.Contains(unverified, position)
-		if isProved && slices.Contains(offer.ContainedHashes, other.LastEntry.GetHash()) {
-			agreeingCount++
+		if isAgreeing := isProved && slices.Contains(offer.ContainedHashes, other.LastEntry.GetHash()); !isAgreeing {
+			disagreeing = append(disagreeing, position)
 		}
 	}
-	return agreeingCount > getFaultModel(offers).GetMinVerifiedDiskCount()
+	return countSpareDisks(offers, disagreeing, rival.GetEvidence().GetVoterSets()...) > 0
 }
 
 func compareHashes(left, right *wire.EntryID) int {

@@ -24,21 +24,19 @@ func getTermAfterLoss(maxTerm uint64, recoveryCaller *wire.Caller) uint64 {
 // findLoss reports whether offers may lack acknowledged writes, and if so who accepted that.
 // A consent alone is no loss, because a current disk may have been attached since.
 func findLoss(offers []*wire.Offer) (recoveryCaller *wire.Caller, hasLoss bool) {
-	lostCount, isDeclared := 0, false
+	isDeclared := false
 	for _, offer := range offers {
 		recoveryCaller, isDeclared = cmp.Or(recoveryCaller, offer.RecoveryCaller), isDeclared || offer.LossDeclared
-		if isLost(offer.Condition, hasHistory(offers)) {
-			lostCount++
-		}
 	}
-	if lostCount <= getFaultModel(offers).GetMaxLostDiskCount() && !isDeclared {
+	lost := listPositions(offers, func(offer *wire.Offer) bool { return isLost(offer.Condition, hasHistory(offers)) })
+	if countSpareDisks(offers, lost) >= 0 && !isDeclared {
 		return nil, false
 	}
 	return recoveryCaller, true
 }
 
 func hasKnownLoss(statuses []*wire.RecoveryStatus) bool {
-	return len(listLostDisks(statuses)) > getFaultModel(statuses).GetMaxLostDiskCount()
+	return countSpareDisks(statuses, listLostDisks(statuses)) < 0
 }
 
 func isBlockedByLoss(statuses []*wire.RecoveryStatus) bool {

@@ -50,10 +50,9 @@ func (m *Machine) HasFencedVoter(local Local) bool {
 	return slices.ContainsFunc(membership.ListVoterNames(local.Nodes), func(voter string) bool { return m.getFreshStatus(voter).GetFenced() })
 }
 
-// HasCurrentMajority reports whether a quorum of the voters answers with a Raft ID.
+// HasCurrentMajority reports whether a quorum of the members answers with a Raft ID.
 func (m *Machine) HasCurrentMajority(local Local) bool {
-	voters := membership.ListVoterNames(local.Nodes)
-	return getFaultModel(voters).IsQuorum(countMatches(voters, func(voter string) bool { return m.getFreshStatus(voter).GetCurrent() }))
+	return membership.CountSpareVoters(local.Membership, func(voter *wire.Member) bool { return m.getFreshStatus(voter.Node).GetCurrent() }) >= 0
 }
 
 // ConfirmPeers ends the fence of this replica, and of every voter that it can reach.

@@ -1,8 +1,10 @@
 package recovery
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -45,9 +47,40 @@ func (m *Machine) GetCandidatePurpose() string {
 	return "rejoin"
 }
 
+// SpellCount returns a number of voters as a word.
+func SpellCount(count int) string {
+	if words := []string{"three", "four", "five", "six"}; count >= 3 && count-3 < len(words) {
+		return words[count-3]
+	}
+	return strconv.Itoa(count)
+}
+
+// getMemberModel returns the thresholds of the applied membership, or of the node list if the disk has none.
+func (l Local) getMemberModel() model.FaultModel {
+	return cmp.Or(membership.NewQuorum(l.Membership).GetFaultModel(), model.NewFaultModel(l.Nodes))
+}
+
+// GetNonvoterReport describes a current replica whose Raft ID has yet to become a voter.
+func (m *Machine) GetNonvoterReport(local Local) Report {
+	faults := local.getMemberModel()
+	quorumSize := SpellCount(faults.GetQuorumSize())
+	report := Report{
+		Phase: PhaseRejoining,
+		WaitingFor: fmt.Sprintf("the leader to swap this node's new Raft ID for its old one, which needs %s of the other %s voters",
+			quorumSize, SpellCount(faults.GetPeerCount())),
+		OperatorAction: fmt.Sprintf("None while %s other voters are running; otherwise start or reconnect them.", quorumSize),
+	}
+	isPromoting := membership.FindMember(local.Membership, local.RaftID).GetRole() == wire.Member_PROMOTING
+	if isPromoting || slices.Contains(membership.ListStandbyNodes(local.Membership), m.node) {
+		report.WaitingFor = "the leader to restore this node's vote, which a reduction of the membership has removed"
+	}
+	return report
+}
+
 // GetReport describes a replica that is not current, or is current without a leader.
 func (m *Machine) GetReport(local Local) Report {
 	voters := membership.ListVoterNames(local.Nodes)
+	voterCount, quorumSize := SpellCount(len(voters)), SpellCount(local.getMemberModel().GetQuorumSize())
 	var silent, stalled, lost []string
 	for _, voter := range voters {
 		if m.getFreshStatus(voter) == nil {
@@ -66,14 +99,15 @@ func (m *Machine) GetReport(local Local) Report {
 	case m.findLeader(voters) != nil:
 		return Report{
 			Phase:          PhaseRejoining,
-			WaitingFor:     "the leader to admit this node's new Raft ID, which needs three current voters",
+			WaitingFor:     "the leader to admit this node's new Raft ID, which needs " + quorumSize + " current voters",
 			OperatorAction: NoAction,
 		}
 	case len(silent) > 0:
 		names := strings.Join(silent, ", ")
 		return Report{
-			Phase:      PhaseRecovering,
-			WaitingFor: fmt.Sprintf("a leader, which needs three current voters, or a cold start, which needs all five; no answer from %s", names),
+			Phase: PhaseRecovering,
+			WaitingFor: fmt.Sprintf("a leader, which needs %s current voters, or a cold start, which needs all %s; no answer from %s",
+				quorumSize, voterCount, names),
 			OperatorAction: fmt.Sprintf("Start or reconnect %s. For a machine that is gone, run `grantd node replace`; "+
 				"for a lost disk, start its node with an empty data directory.", names),
 		}
@@ -81,7 +115,7 @@ func (m *Machine) GetReport(local Local) Report {
 		hasStalledWinner(statuses) && !canSpareStalledDisk(statuses)):
 		return Report{
 			Phase:          PhaseRecovering,
-			WaitingFor:     "a leader, or a cold start, which needs all five disks; syncs hang at " + strings.Join(stalled, ", "),
+			WaitingFor:     "a leader, or a cold start, which needs all " + voterCount + " disks; syncs hang at " + strings.Join(stalled, ", "),
 			OperatorAction: "Repair each such disk, or start its node with an empty data directory on another.",
 		}
 	case !needsColdStart(statuses):
@@ -128,7 +162,9 @@ func (m *Machine) GetReport(local Local) Report {
 	case awaitsConfirmation(statuses):
 		return m.getUnverifiedReport(voters, statuses)
 	default:
-		return Report{Phase: PhaseColdStart, WaitingFor: "all five voters to agree on the most up-to-date log", OperatorAction: NoAction}
+		return Report{
+			Phase: PhaseColdStart, WaitingFor: "all " + voterCount + " voters to agree on the most up-to-date log", OperatorAction: NoAction,
+		}
 	}
 }
 

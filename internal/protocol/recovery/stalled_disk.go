@@ -3,6 +3,7 @@ package recovery
 import (
 	"slices"
 
+	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -23,9 +24,10 @@ func canStartWithStalledDisks(statuses []*wire.RecoveryStatus) bool {
 	return stalledCount == 0 || stalledCount == 1 && !needsEveryDisk && !hasWorkingQuorum(statuses)
 }
 
-// hasWorkingQuorum reports whether a quorum of the voters has Raft IDs and disks that sync.
+// hasWorkingQuorum reports whether a quorum of the members has Raft IDs and disks that sync.
 func hasWorkingQuorum(statuses []*wire.RecoveryStatus) bool {
-	return getFaultModel(statuses).IsQuorum(countMatches(statuses, canRunRaft))
+	stopped := listPositions(statuses, func(status *wire.RecoveryStatus) bool { return !canRunRaft(status) })
+	return countSurplus(statuses, stopped, listDecidingSets(statuses), model.FaultModel.GetQuorumSize) >= 0
 }
 
 func canRunRaft(status *wire.RecoveryStatus) bool { return status.Current && !status.DiskStalled }
@@ -38,7 +40,7 @@ func hasStalledWinner(statuses []*wire.RecoveryStatus) bool {
 
 // canSpareStalledDisk reports whether the other disks have every committed entry, provided that no further one was restored.
 func canSpareStalledDisk(statuses []*wire.RecoveryStatus) bool {
-	return len(listLostDisks(statuses)) < getFaultModel(statuses).GetMaxLostDiskCount()
+	return countSpareDisks(statuses, listLostDisks(statuses)) > 0
 }
 
 // hasStalledSinceOffer reports whether a voter can no longer make the writes that its entry of offers promises.

@@ -75,7 +75,7 @@ func isFirstBoot(statuses []*wire.RecoveryStatus) bool {
 
 // hasUnverifiedDisks reports whether the cold start can proceed without a loss only if an operator confirms that no disk was restored.
 func hasUnverifiedDisks(statuses []*wire.RecoveryStatus) bool {
-	lacksEvidence := len(listUnverifiedDisks(statuses)) > getFaultModel(statuses).GetMaxLostDiskCount()
+	lacksEvidence := countSpareDisks(statuses, listUnverifiedDisks(statuses)) < 0
 	return !hasKnownLoss(statuses) && (lacksEvidence || hasStalledWinner(statuses) && canSpareStalledDisk(statuses))
 }
 

@@ -103,7 +103,25 @@ func NewGuard(config GuardConfig, current *wire.Membership) Guard {
 	local := config.ReadLocal()
 	table := NewTable(config.Config, local)
 	table.Load(local, config.SavedState)
-	return &voter{observer: base, config: config, table: table}
+	return &endingGuard{Guard: &voter{observer: base, config: config, table: table}, config: config}
+}
+
+// endingGuard is the Guard of one of five voters, until it has applied the end of a promotion.
+//
+// The others may not have applied that entry yet. They then count no lease reply of this voter, whose barrier includes
+// the entry. It votes for, and follows, only a log with that entry, whose owner needs a quorum of the six too.
+type endingGuard struct {
+	Guard
+	config            GuardConfig
+	checkedMembership *wire.Membership
+}
+
+func (g *endingGuard) CheckMembership(current *wire.Membership) error {
+	if current != g.checkedMembership && len(membership.ListEndorsingNodes(current)) == 0 {
+		g.Guard = newObserver(g.config, current)
+	}
+	g.checkedMembership = current
+	return g.Guard.CheckMembership(current)
 }
 
 // observer is the Guard of a replica that holds and grants no sync leases: a check replica, or a voter of a membership

@@ -95,6 +95,12 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 			send("check_reads_total", "Decided checks by read path.", prometheus.CounterValue, float64(count), prometheus.Labels{"path": path})
 		}
 	}
+	if current := status.GetMembership(); current != nil {
+		sendGauge("membership_voters", "Voters that count in quorums.", float64(len(current.GetVoters())))
+		sendGauge("membership_reduced", "1 while two of six voters are standbys.", convertBool(len(current.GetStandbyVoters()) > 0))
+		sendGauge("tolerated_failures", "How many more voters may fail without an outage; negative without a quorum.",
+			float64(current.GetToleratedFailureCount()))
+	}
 	for _, node := range status.GetNodes() {
 		labels := prometheus.Labels{"node": node.GetNode().GetName()}
 		send("node_is_voter", "1 for a voter, 0 for a check replica.", prometheus.GaugeValue, convertBool(node.GetNode().GetVoter()), labels)

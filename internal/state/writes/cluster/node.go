@@ -71,7 +71,7 @@ func validateKeys(field string, keys [][]byte) *apierror.Error {
 	return nil
 }
 
-// ExecuteWrite keeps the set of voters fixed: the quorum sizes and the fault model depend on it.
+// ExecuteWrite changes the set of voters only by a promotion: the quorum sizes and the fault model depend on it.
 func (o putNodeOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
 	if refusal := e.Authorize(access.ChangeNode, access.Cluster); refusal != nil {
 		return refusal
@@ -82,9 +82,8 @@ func (o putNodeOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
 	if position >= 0 {
 		present = nodes[position]
 	}
-	if isVoter := present.GetVoter(); o.Node.Voter != isVoter {
-		return apierror.NewForField(apierror.FailedPrecondition, "node.voter",
-			"is %t, expected %t for node %q: the set of voters is fixed", o.Node.Voter, isVoter, o.Node.Name)
+	if refusal := checkVoterChange(e, present, o.Node); refusal != nil {
+		return refusal
 	}
 	if o.ExpectedNode != nil && !proto.Equal(o.ExpectedNode, present) {
 		return apierror.NewForField(apierror.FailedPrecondition, expectedNodeField,

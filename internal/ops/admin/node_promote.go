@@ -1,0 +1,68 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/base/wait"
+)
+
+const promotionPollInterval = 100 * time.Millisecond
+
+// PromoteNode makes a check replica the sixth voter, and waits until it counts in quorums.
+func (c *Cluster) PromoteNode(ctx context.Context, request NodeRequest) (*NodeResult, error) {
+	change, node, err := c.beginNodeUpdate(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	switch {
+	case !node.Voter:
+		err = requirePromotionParticipants(node, change.status)
+	case request.OperationID == "" && isPromoted(node.Name, change.status):
+		err = fmt.Errorf("node %q is already a voter", node.Name)
+	}
+	if err != nil {
+		return nil, err
+	}
+	node.Voter = true
+	result, err := change.putNode(ctx, node, "")
+	if err != nil {
+		return nil, err
+	}
+	for {
+		if status, err := c.readCurrentStatus(ctx, c.Targets); err == nil && isPromoted(node.Name, status) {
+			return result, nil
+		}
+		if err := wait.Sleep(ctx, promotionPollInterval); err != nil {
+			return nil, fmt.Errorf("the promotion of %q is committed, and completes by itself once that node and all five voters run: %w",
+				node.Name, err)
+		}
+	}
+}
+
+// isPromoted reports whether the membership in status includes the node called name as a voter or a standby.
+func isPromoted(name string, status *pb.GetStatusResponse) bool {
+	current := status.GetMembership()
+	return slices.Contains(current.GetVoters(), name) && !current.GetChanging() || slices.Contains(current.GetStandbyVoters(), name)
+}
+
+// requirePromotionParticipants refuses a promotion that could not complete now. From its commit on, a cold start needs node too.
+func requirePromotionParticipants(node *pb.Node, status *pb.GetStatusResponse) error {
+	if !hasTrustRecord(status) {
+		return fmt.Errorf("the cluster has format %d, but a promotion needs format 5: upgrade every node first", status.GetClusterFormat())
+	}
+	var unreachable []string
+	for _, other := range status.GetNodes() {
+		isNeeded := other.GetNode().GetVoter() || other.GetNode().GetName() == node.Name
+		if isNeeded && (!other.GetReachable() || other.GetRepliesMissing()) {
+			unreachable = append(unreachable, other.GetNode().GetName())
+		}
+	}
+	if unreachable != nil {
+		return fmt.Errorf("a promotion needs %q and every voter, but %q do not answer", node.Name, unreachable)
+	}
+	return nil
+}

@@ -1,0 +1,111 @@
+package consensus
+
+import (
+	"slices"
+
+	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/protocol/clock"
+	"polaris.example/grantd/internal/protocol/membership"
+	"polaris.example/grantd/internal/wire"
+)
+
+// This file decides when a cluster of six voters changes the size of its membership. Its timing affects no answer.
+// A reduction always removes two voters, because two quorums of five can share a single voter.
+// See journal/decisions/six-voters.md.
+
+// reductionDelay follows the second without a reply after which each voter reports a link as missing.
+const reductionDelay = 1000 / clock.MillisecondsPerTick
+
+func (l *Leader) hasSixVoterNodes() bool {
+	return model.NewFaultModel(l.replica.GetCluster().Nodes).VoterCount == model.MaxVoterCount
+}
+
+// isResponsive reports whether member sends lease rounds under its Raft ID, and receives this leader's replies.
+func (l *Leader) isResponsive(member *wire.Member) bool {
+	cluster := l.replica.GetCluster()
+	peer := cluster.Peers.GetPeer(member.Node)
+	return peer.RaftID == member.RaftId && peer.HasRecentRequest(cluster.Now) && !slices.Contains(peer.UnlinkedVoters, cluster.Self)
+}
+
+// isReady reports whether member can take part in the next commit.
+func (l *Leader) isReady(member *wire.Member) bool {
+	return l.isResponsive(member) && l.IsCaughtUp(member.RaftId, l.swapIndex)
+}
+
+// observeSilence records which voters answer no responsive voter. The leader's own links do not suffice:
+// a leader with two broken links would remove two healthy voters, and the rest would depend on that leader.
+func (l *Leader) observeSilence() {
+	if !l.hasSixVoterNodes() {
+		return
+	}
+	cluster := l.replica.GetCluster()
+	silent := cluster.ListUnlinkedVoters()
+	for _, member := range l.member.Membership.Members {
+		silent = slices.DeleteFunc(silent, func(node string) bool {
+			hearsNode := membership.IsGrantor(member) && !slices.Contains(cluster.Peers.GetPeer(member.Node).UnlinkedVoters, node)
+			return (hearsNode || member.Node == node) && l.isResponsive(member)
+		})
+	}
+	previous := l.silentSince
+	if l.silentSince = nil; len(silent) > 0 {
+		l.silentSince = map[string]clock.Ticks{}
+	}
+	for _, node := range silent {
+		if l.silentSince[node] = previous[node]; previous[node] == 0 {
+			l.silentSince[node] = cluster.Now
+		}
+	}
+}
+
+// resizeMembership starts a reduction, an expansion or a promotion if one is due. The membership must not be joint.
+func (l *Leader) resizeMembership() {
+	if !l.hasSixVoterNodes() {
+		return
+	}
+	if l.member.Quorum.GetFaultModel().VoterCount == model.MaxVoterCount {
+		l.reduceMembership()
+	} else {
+		l.expandMembership()
+	}
+}
+
+func (l *Leader) reduceMembership() {
+	current := l.member.Membership
+	var silent []*wire.Member
+	for _, member := range current.Members {
+		since, isSilent := l.silentSince[member.Node]
+		if isSilent && member.Role == wire.Member_VOTER && l.replica.GetCluster().Now-since >= reductionDelay {
+			silent = append(silent, member)
+		}
+	}
+	if len(silent) == model.MaxFaultyVoterCount && membership.CountSpareVoters(current, l.isReady) >= 0 {
+		l.proposeChange(membership.EnterReduction(current, silent))
+	}
+}
+
+// expandMembership adds all voter nodes that lack a vote, once one of them is ready.
+func (l *Leader) expandMembership() {
+	current := l.member.Membership
+	var additions []*wire.Member
+	for _, node := range membership.ListVoterNames(l.replica.GetCluster().Nodes) {
+		if membership.FindNodeMember(current, node, wire.Member_VOTER) != nil {
+			continue
+		}
+		addition := membership.FindNodeMember(current, node, wire.Member_LEARNER)
+		if addition == nil || !l.isReady(addition) {
+			addition = membership.FindNodeMember(current, node, wire.Member_STANDBY)
+		}
+		if addition == nil {
+			return
+		}
+		additions = append(additions, addition)
+	}
+	// A promotion is not urgent, so it waits for all five voters.
+	minSpareCount := 0
+	if faults := l.member.Quorum.GetFaultModel(); faults.VoterCount == model.DefaultVoterCount {
+		minSpareCount = faults.GetMaxMissingCount()
+	}
+	if slices.ContainsFunc(additions, l.isReady) && membership.CountSpareVoters(current, l.isReady) >= minSpareCount {
+		l.proposeChange(membership.EnterExpansion(current, additions))
+	}
+}
