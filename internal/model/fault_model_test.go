@@ -29,7 +29,7 @@ func TestThresholdsFollowFromTheIntersectionOfQuorums(t *testing.T) {
 		if expected := findMinOverlap(voterCount, quorumSize, quorumSize); faults.GetQuorumOverlap() != expected {
 			t.Errorf("%d voters: the quorum overlap is %d, expected %d", voterCount, faults.GetQuorumOverlap(), expected)
 		}
-		diskCount := voterCount - faults.GetMaxLostDiskCount()
+		diskCount := faults.GetMinVerifiedDiskCount()
 		if overlap := findMinOverlap(voterCount, quorumSize, diskCount); overlap != 1 {
 			t.Errorf("%d voters: %d remaining disks share %d with a quorum, expected exactly 1", voterCount, diskCount, overlap)
 		}

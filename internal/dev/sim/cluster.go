@@ -49,6 +49,8 @@ type Options struct {
 	CheckReplicaCount int
 	// VoterCount is at most 6. 0 selects model.DefaultVoterCount.
 	VoterCount int
+	// StartsWithFiveVoters makes the sixth voter a check replica until its promotion.
+	StartsWithFiveVoters bool
 	// ConfirmerCount is confirmer_count. Each node has a zone of its own, unless ZoneByNode has one for it.
 	ConfirmerCount int
 	ZoneByNode     map[string]string
@@ -132,6 +134,9 @@ func newCluster(options Options) *cluster {
 			Name: name, Site: name[:1], Voter: index < options.VoterCount,
 			WitnessKeys: [][]byte{binary.BigEndian.AppendUint64(make([]byte, 24), uint64(index))},
 		})
+	}
+	if options.StartsWithFiveVoters {
+		c.nodes[model.DefaultVoterCount].Voter = false
 	}
 	for _, node := range c.nodes {
 		c.machines = append(c.machines, newMachine(c, node))

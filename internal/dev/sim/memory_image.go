@@ -74,7 +74,8 @@ var imageClockFaults = []func(*machine){
 // drainDuration outlasts a message in flight, which would reveal an image by its counter.
 const drainDuration = 100 * time.Millisecond
 
-// resumeImageBehindPartition connects only three machines. One or two have resumed from memory images
+// resumeImageBehindPartition connects only as many machines as form a quorum.
+// One or two have resumed from memory images
 // with faulty clocks. The others were cut off before, or at some time since, and one can have a faulty host clock.
 func resumeImageBehindPartition(m *machine) func() {
 	c := m.cluster
@@ -82,7 +83,7 @@ func resumeImageBehindPartition(m *machine) func() {
 	if c.options.MarkBeyondRestore || c.hasRestoredMajority || len(c.staleMachines) > 0 || slices.ContainsFunc(c.machines, isFaulty) {
 		return nil
 	}
-	inside, outside := splitMachines(m, maxFaultyCount+1)
+	inside, outside := splitMachines(m, c.options.VoterCount-maxFaultyCount)
 	imageCount := 1 + c.random.IntN(maxFaultyCount)
 	images, staleNodes, faulty := inside[:imageCount], inside[imageCount:], inside[:imageCount]
 	isUnsuitable := func(image *machine) bool {

@@ -67,7 +67,7 @@ func (c *cluster) runOperator() {
 	}
 }
 
-// restoreMajority copies the storage of three voters, and later reboots them with those copies, which is outside the
+// restoreMajority copies the storage of at least three members, and later reboots them with those copies, which is outside the
 // model. The cluster must notice and wait, so the history stays correct when the current disks are attached again.
 func restoreMajority(m *machine, isWhole bool) func() {
 	c := m.cluster
@@ -77,7 +77,12 @@ func restoreMajority(m *machine, isWhole bool) func() {
 	var targets []*machine
 	var snapshots []snapshot
 	var syncCounts []uint64
-	for _, index := range c.random.Perm(c.options.VoterCount)[:maxFaultyCount+1] {
+	targetCount := maxFaultyCount + 1
+	if c.options.VoterCount == model.MaxVoterCount {
+		// Two of the targets can be standbys.
+		targetCount += maxFaultyCount
+	}
+	for _, index := range c.random.Perm(c.options.VoterCount)[:targetCount] {
 		target := c.machines[index]
 		// A disk from within the first boot has no floor to be old by.
 		if !target.isReady() || target.getStatus().CommitIndex < firstBootIndex {

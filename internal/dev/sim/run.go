@@ -33,7 +33,7 @@ func runWithWorkloads(seed uint64, trace io.Writer, addedWorkloads ...func(*work
 
 func drawOptions(seed uint64, trace io.Writer) Options {
 	shape := rand.New(rand.NewPCG(seed, 1))
-	return Options{
+	options := Options{
 		Seed:                seed,
 		MayFreeze:           shape.IntN(3) == 0,
 		DisableLeases:       shape.IntN(20) == 0,
@@ -44,6 +44,10 @@ func drawOptions(seed uint64, trace io.Writer) Options {
 		MayRestoreSnapshots: seed >= firstExtendedSeed && shape.IntN(2) == 0,
 		Trace:               trace,
 	}
+	if seed >= FirstSixVoterSeed {
+		return drawSixVoterOptions(options, shape)
+	}
+	return options
 }
 
 func runCluster(options Options, addedWorkloads ...func(*workload)) (Counts, error) {
@@ -52,7 +56,7 @@ func runCluster(options Options, addedWorkloads ...func(*workload)) (Counts, err
 	if options.Seed >= FirstAgentSeed {
 		c.addRandomAgents()
 	}
-	isConfined := c.drawChance(0.2)
+	isConfined := c.drawChance(0.2) && !options.StartsWithFiveVoters
 	// Some runs inject faults into the first boot.
 	if isConfined || !c.drawChance(0.1) {
 		c.waitUntilReady(c.machines)
@@ -73,6 +77,9 @@ func runCluster(options Options, addedWorkloads ...func(*workload)) (Counts, err
 	if faultyIndexes != nil {
 		healthy := c.breakVoters(faultyIndexes)
 		c.verifyService(healthy)
+		if options.Seed >= FirstSixVoterSeed && c.drawChance(0.5) {
+			healthy = c.verifyThirdFault(healthy)
+		}
 		load.finishLoad(healthy[0])
 	}
 	load.stopped = true
@@ -118,8 +125,14 @@ func (c *cluster) runFaultPhase() {
 	if c.options.Seed >= firstExtendedSeed {
 		kinds = append(kinds, extendedFaults...)
 	}
+	if c.options.Seed >= FirstSixVoterSeed {
+		c.scheduleMembershipChanges()
+	}
 	c.injectFaults(kinds, c.drawTarget)
 	c.waitForRepairs()
+	if c.options.StartsWithFiveVoters {
+		c.waitForMemberCount(c.machines, model.MaxVoterCount, recoveryTimeout)
+	}
 }
 
 func (c *cluster) waitForRepairs() {

@@ -32,6 +32,8 @@ func (c *Cluster) PromoteNode(ctx context.Context, request NodeRequest) (*NodeRe
 	if err != nil {
 		return nil, err
 	}
+	ctx, cancel := context.WithTimeout(ctx, c.getCallTimeout())
+	defer cancel()
 	for {
 		if status, err := c.readCurrentStatus(ctx, c.Targets); err == nil && isPromoted(node.Name, status) {
 			return result, nil

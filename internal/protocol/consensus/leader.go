@@ -29,6 +29,8 @@ type Leader struct {
 	swapIndexSetAt clock.Ticks
 	// silentSince has the first tick of each voter's present silence, by node name.
 	silentSince map[string]clock.Ticks
+	// reductionIndex is the end of the log when a reduction became due, or 0.
+	reductionIndex uint64
 }
 
 func newLeader(r *Raft, acknowledgements *synclease.Acknowledgements) *Leader {

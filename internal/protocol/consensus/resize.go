@@ -78,7 +78,17 @@ func (l *Leader) reduceMembership() {
 			silent = append(silent, member)
 		}
 	}
-	if len(silent) == model.MaxFaultyVoterCount && membership.CountSpareVoters(current, l.isReady) >= 0 {
+	if len(silent) != model.MaxFaultyVoterCount {
+		l.reductionIndex = 0
+		return
+	}
+	// Without four working disks, the entry would commit only when the silent voters return, and remove them just then.
+	if l.reductionIndex == 0 {
+		l.reductionIndex = l.raft.Status().Progress[l.member.RaftID].Next - 1
+	}
+	hasSynced := func(member *wire.Member) bool { return l.isResponsive(member) && l.IsCaughtUp(member.RaftId, l.reductionIndex) }
+	if membership.CountSpareVoters(current, hasSynced) >= 0 {
+		l.reductionIndex = 0
 		l.proposeChange(membership.EnterReduction(current, silent))
 	}
 }
