@@ -11,7 +11,7 @@ var omitLogSummary = edit{"protocol/recover.go", "d.getLogSummary(),", "nil,"}
 var omitHistoryComparison = edit{"protocol/recovery/offer.go", "c.histories = compareHistories(c.listOffers())", ""}
 
 // omitHolderCount removes the second rule by which an uncommitted version of an entry yields in a cold start.
-var omitHolderCount = edit{"protocol/recovery/conflict.go", " || c.excludesOtherVersions(conflicting)", ""}
+var omitHolderCount = edit{"protocol/recovery/conflict.go", " || c.excludesOtherVersions(conflicting, offer)", ""}
 
 var consensusMutants = []mutant{
 	{
@@ -55,7 +55,7 @@ var consensusMutants = []mutant{
 	},
 	{
 		name:            "count of a version's holders omits the image",
-		edits:           []edit{{"protocol/recovery/conflict.go", "agreeingCount > ", "agreeingCount >= "}},
+		edits:           []edit{{"protocol/recovery/conflict.go", "GetVoterSets()...) > 0", "GetVoterSets()...) >= 0"}},
 		testPackage:     "protocol/recovery",
 		scenario:        "TestVersionThatNoQuorumCanHaveHeldYieldsInAColdStart",
 		expectedFailure: `two holders against three: founders = "b1"`,

@@ -9,7 +9,7 @@ import (
 	"polaris.example/grantd/internal/storage/memorykv"
 )
 
-// Deployments have five voters. These scenarios show that the protocol takes its thresholds from model.FaultModel.
+// These scenarios show that the protocol takes its thresholds from model.FaultModel.
 
 func TestServiceNeedsExactlyAQuorumOfTheVoters(t *testing.T) {
 	for _, test := range []struct{ voterCount, quorumSize int }{{4, 3}, {6, 4}} {
@@ -22,7 +22,10 @@ func TestServiceNeedsExactlyAQuorumOfTheVoters(t *testing.T) {
 			s.runFor(failoverTimeout)
 			s.verifyService(survivors)
 
-			survivors[0].killProcess()
+			// Both memberships now have four voters, because six were reduced.
+			for _, m := range survivors[2:] {
+				m.killProcess()
+			}
 			s.runFor(failoverTimeout)
 			s.expectWriteFailure(survivors[1], newRevokeWrite(s.newOperationID(), target.GrantId), unavailableReasons...)
 		})

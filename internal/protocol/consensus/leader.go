@@ -16,6 +16,8 @@ type Leader struct {
 	member  *Member
 	replica Replica
 	raft    *raft.RawNode
+	// getLastIndex is Raft.GetLastIndex.
+	getLastIndex func() uint64
 
 	acknowledgements *synclease.Acknowledgements
 	earlyCommits     earlycommit.Leader
@@ -35,7 +37,10 @@ type Leader struct {
 
 func newLeader(r *Raft, acknowledgements *synclease.Acknowledgements) *Leader {
 	r.syncLeases.StartTerm()
-	return &Leader{member: r.member, replica: r.replica, raft: r.raft, acknowledgements: acknowledgements, syncedIndexes: membership.Values{}}
+	return &Leader{
+		member: r.member, replica: r.replica, raft: r.raft, getLastIndex: r.GetLastIndex,
+		acknowledgements: acknowledgements, syncedIndexes: membership.Values{},
+	}
 }
 
 // Propose appends an entry. It fails only during a handover, or as this replica stops leading.

@@ -84,9 +84,11 @@ func (l *Leader) reduceMembership() {
 	}
 	// Without four working disks, the entry would commit only when the silent voters return, and remove them just then.
 	if l.reductionIndex == 0 {
-		l.reductionIndex = l.raft.Status().Progress[l.member.RaftID].Next - 1
+		l.reductionIndex = l.getLastIndex()
 	}
-	hasSynced := func(member *wire.Member) bool { return l.isResponsive(member) && l.IsCaughtUp(member.RaftId, l.reductionIndex) }
+	hasSynced := func(member *wire.Member) bool {
+		return l.isResponsive(member) && l.IsCaughtUp(member.RaftId, l.reductionIndex)
+	}
 	if membership.CountSpareVoters(current, hasSynced) >= 0 {
 		l.reductionIndex = 0
 		l.proposeChange(membership.EnterReduction(current, silent))
