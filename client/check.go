@@ -18,6 +18,8 @@ var errNotSent = newError(ReasonUnreachable, "the context ended before the check
 // Query asks whether Subject may perform Action on the exact path Resource.
 type Query struct {
 	Subject, Action, Resource string
+	// Context is what conditions are evaluated on. A session keeps the one that it was opened with.
+	Context CheckContext
 	// Quorum makes the replica confirm its state with a quorum round instead of a
 	// lease. That costs a round trip to another site and needs no timing assumption.
 	Quorum bool
@@ -35,6 +37,8 @@ const (
 	NotYetValid       = pb.Reason_NOT_YET_VALID
 	ValidityUncertain = pb.Reason_VALIDITY_UNCERTAIN
 	DeniedByRule      = pb.Reason_DENIED_BY_RULE
+	ConditionFailed   = pb.Reason_CONDITION_FAILED
+	ContextMissing    = pb.Reason_CONTEXT_MISSING
 )
 
 // Decision is the answer to a [Query]. The zero value, returned with every error, denies.
@@ -168,6 +172,7 @@ func (q *Query) getHedgePolicy() hedgePolicy {
 	return leaseCheckHedging
 }
 
+// fillRequest omits the context, which a stream sends as it is encoded.
 func (q *Query) fillRequest(request *pb.CheckRequest) {
 	request.Subject, request.Action, request.Resource = q.Subject, q.Action, q.Resource
 	request.Consistency = pb.Consistency_CONSISTENCY_UNSPECIFIED
@@ -179,6 +184,7 @@ func (q *Query) fillRequest(request *pb.CheckRequest) {
 func (q *Query) toProto() *pb.CheckRequest {
 	request := new(pb.CheckRequest)
 	q.fillRequest(request)
+	request.Context = q.Context.ToProto()
 	return request
 }
 

@@ -14,6 +14,7 @@ import (
 const (
 	checksField  protowire.Number = 2
 	resultsField protowire.Number = 1
+	contextField protowire.Number = 5
 )
 
 // codec is the protobuf codec without reflection. It passes a mem.Buffer through
@@ -52,10 +53,14 @@ type sizedMessage interface {
 
 // appendCheck appends one element of CheckStreamRequest.checks to payload.
 // Protobuf merges concatenated fields, so a message can be built a check at a time.
-func appendCheck(payload []byte, request *pb.CheckRequest) []byte {
+func appendCheck(payload []byte, request *pb.CheckRequest, encodedContext []byte) []byte {
 	payload = protowire.AppendTag(payload, checksField, protowire.BytesType)
-	payload = protowire.AppendVarint(payload, uint64(request.SizeVT()))
-	return appendMessage(payload, request)
+	if len(encodedContext) == 0 {
+		return appendMessage(protowire.AppendVarint(payload, uint64(request.SizeVT())), request)
+	}
+	size := request.SizeVT() + protowire.SizeTag(contextField) + protowire.SizeBytes(len(encodedContext))
+	payload = appendMessage(protowire.AppendVarint(payload, uint64(size)), request)
+	return protowire.AppendBytes(protowire.AppendTag(payload, contextField, protowire.BytesType), encodedContext)
 }
 
 func appendMessage(payload []byte, message sizedMessage) []byte {

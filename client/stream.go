@@ -134,7 +134,7 @@ func (s *checkStream) submitCheck(check *pendingCheck, now time.Duration, isDefe
 	}
 	check.query.fillRequest(&s.request)
 	previousSize := len(m.payload)
-	m.payload = appendCheck(m.payload, &s.request)
+	m.payload = appendCheck(m.payload, &s.request, check.query.Context.GetEncoding())
 	s.pendingSize += len(m.payload) - previousSize
 	s.pendingCount++
 	s.nextID++

@@ -89,7 +89,7 @@ func (c *Checker) ContinueSession(ctx context.Context, query client.Query, decis
 
 // TryCheck returns the local answer, if there is one. Otherwise the caller must send query to the cluster.
 func (c *Checker) TryCheck(query client.Query) (decision client.Decision, isLocal bool) {
-	queries := [1]model.Query{{Subject: query.Subject, Action: query.Action, Resource: query.Resource}}
+	queries := [1]model.Query{{Subject: query.Subject, Action: query.Action, Resource: query.Resource, Context: query.Context}}
 	if model.ValidateQuery(queries[0]) != nil {
 		return client.Decision{}, false
 	}

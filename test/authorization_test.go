@@ -269,6 +269,9 @@ func (f *authorizationFixture) listGroupCases() []authorizationCase {
 		{"PutDenyRule", &pb.PutDenyRuleRequest{Name: name, Resource: name, Actions: []string{name}, Ttl: durationpb.New(time.Hour)}, admins},
 		{"ListDenyRules", &pb.ListDenyRulesRequest{}, withAdmins(roleAuditor, roleChecker)},
 		{"DeleteDenyRule", &pb.DeleteDenyRuleRequest{Name: name}, admins},
+		{"PutCondition", &pb.PutConditionRequest{Name: name, Expression: "true"}, admins},
+		{"ListConditions", &pb.ListConditionsRequest{}, authenticated},
+		{"DeleteCondition", &pb.DeleteConditionRequest{Name: name}, admins},
 		{"MigrateDelegations", &pb.MigrateDelegationsRequest{}, admins},
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/client"
 	"polaris.example/grantd/test/harness"
 )
@@ -46,4 +47,44 @@ func TestLocalAnswersFollowDenyRules(t *testing.T) {
 	requireLocalReason(t, checker, query, client.Allowed)
 	run(putRule, 0, "")
 	requireLocalReason(t, checker, query, client.DeniedByRule)
+}
+
+func TestConditionsThroughTheCommandLine(t *testing.T) {
+	t.Parallel()
+	run := newCommandRunner(t)
+	run("condition put mfa@ --expression context.mfa==", 2, "line 1, column 14")
+	run("condition put mfa@ --expression context.mfa==true", 0, "")
+	run("grant user:@ read @/a --ttl 1h --condition typo@", 2, "there is no condition")
+	run("grant user:@ read @/a --ttl 1h --condition mfa@", 0, "mfa@")
+	run(`check user:@ read @/a --context {"mfa":true}`, 0, "ALLOWED")
+	run(`check user:@ read @/a --context {"mfa":true} --quorum`, 0, "ALLOWED")
+	run(`check user:@ read @/a --context {"mfa":false}`, 1, "CONDITION_FAILED")
+	run(`check user:@ read @/a --context mfa`, 2, "is not a JSON object")
+	run("check user:@ read @/a", 1, "CONTEXT_MISSING")
+	run("explain user:@ read @/a", 0, "no such key: mfa")
+	run("list-subjects read @/a", 0, "need more context")
+	run("list-subjects read @/a --all-grants", 0, "@/a (if mfa@)")
+	run(`list-resources user:@ read --within @/a --context {"mfa":true}`, 0, "@/a (if mfa@)")
+	run("condition get mfa@", 0, "context.mfa==true")
+	run("condition list", 0, "mfa@")
+	run("condition delete mfa@", 0, "allow nothing")
+	run(`check user:@ read @/a --context {"mfa":true}`, 1, "CONDITION_FAILED")
+}
+
+func TestContextReachesConditionsThroughEveryInterface(t *testing.T) {
+	t.Parallel()
+	cluster, name := harness.GetSharedCluster(t), "n"+client.NewOperationID()
+	run := newCommandRunner(t)
+	run("condition put "+name+" --expression context.device.managed", 0, "")
+	run(fmt.Sprintf("grant %s read %[1]s --ttl 1h --condition %[1]s", name), 0, "")
+	checker, _ := startLocalChecker(t, newClientAs(t, cluster, cluster.Admin), name)
+	for isManaged, expected := range map[bool]client.Reason{true: client.Allowed, false: client.ConditionFailed} {
+		checkContext, err := client.NewCheckContext(map[string]any{"device": map[string]bool{"managed": isManaged}})
+		harness.RequireNoError(t, err)
+		requireLocalReason(t, checker, client.Query{Subject: name, Action: "read", Resource: name, Context: checkContext}, expected)
+		for _, kind := range harness.Interfaces {
+			harness.NewCallers(t, kind, cluster)[0].RequireCheck(
+				&pb.CheckRequest{Subject: name, Action: "read", Resource: name, Context: checkContext.ToProto()}, expected)
+		}
+	}
 }

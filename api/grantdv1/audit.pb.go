@@ -59,6 +59,8 @@ const (
 	// The one rule in deny_rules was created or replaced, or deleted. No event announces its start or its expiry.
 	Change_DENY_RULE_PUT     Change_Kind = 40
 	Change_DENY_RULE_DELETED Change_Kind = 41
+	// The condition was put or deleted.
+	Change_CONDITION_CHANGED Change_Kind = 42
 )
 
 // Enum value maps for Change_Kind.
@@ -90,6 +92,7 @@ var (
 		31: "ENTITLEMENT_NARROWED",
 		40: "DENY_RULE_PUT",
 		41: "DENY_RULE_DELETED",
+		42: "CONDITION_CHANGED",
 	}
 	Change_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED":     0,
@@ -118,6 +121,7 @@ var (
 		"ENTITLEMENT_NARROWED": 31,
 		"DENY_RULE_PUT":        40,
 		"DENY_RULE_DELETED":    41,
+		"CONDITION_CHANGED":    42,
 	}
 )
 
@@ -806,7 +810,9 @@ type Change struct {
 	// Each "*" segment of resource matches any one segment.
 	HasWildcards bool `protobuf:"varint,25,opt,name=has_wildcards,json=hasWildcards,proto3" json:"has_wildcards,omitempty"`
 	// The deny rules that changed. A change of an action set names those that gained actions.
-	DenyRules     []string `protobuf:"bytes,26,rep,name=deny_rules,json=denyRules,proto3" json:"deny_rules,omitempty"`
+	DenyRules []string `protobuf:"bytes,26,rep,name=deny_rules,json=denyRules,proto3" json:"deny_rules,omitempty"`
+	// The condition that changed, or the grant's own.
+	Condition     string `protobuf:"bytes,27,opt,name=condition,proto3" json:"condition,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -965,6 +971,13 @@ func (x *Change) GetDenyRules() []string {
 		return x.DenyRules
 	}
 	return nil
+}
+
+func (x *Change) GetCondition() string {
+	if x != nil {
+		return x.Condition
+	}
+	return ""
 }
 
 // QueryAuditRequest selects the events that match every filter that is set.
@@ -1767,7 +1780,7 @@ const file_grantd_v1_audit_proto_rawDesc = "" +
 	"\x06change\x18\x04 \x01(\v2\x11.grantd.v1.ChangeR\x06change\x12P\n" +
 	"\x16refusals_omitted_until\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x14refusalsOmittedUntil\x12@\n" +
 	"\x12additional_changes\x18\x06 \x03(\v2\x11.grantd.v1.ChangeR\x11additionalChanges\x12#\n" +
-	"\rencoded_write\x18\a \x01(\fR\fencodedWrite\"\xaf\t\n" +
+	"\rencoded_write\x18\a \x01(\fR\fencodedWrite\"\xe4\t\n" +
 	"\x06Change\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.grantd.v1.Change.KindR\x04kind\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x1a\n" +
@@ -1792,7 +1805,8 @@ const file_grantd_v1_audit_proto_rawDesc = "" +
 	"\x0fremoved_actions\x18\x18 \x03(\tR\x0eremovedActions\x12#\n" +
 	"\rhas_wildcards\x18\x19 \x01(\bR\fhasWildcards\x12\x1d\n" +
 	"\n" +
-	"deny_rules\x18\x1a \x03(\tR\tdenyRules\"\xb9\x04\n" +
+	"deny_rules\x18\x1a \x03(\tR\tdenyRules\x12\x1c\n" +
+	"\tcondition\x18\x1b \x01(\tR\tcondition\"\xd0\x04\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rGRANT_CREATED\x10\x01\x12\x11\n" +
@@ -1820,7 +1834,8 @@ const file_grantd_v1_audit_proto_rawDesc = "" +
 	"\x13ENTITLEMENT_UPDATED\x10\x1e\x12\x18\n" +
 	"\x14ENTITLEMENT_NARROWED\x10\x1f\x12\x11\n" +
 	"\rDENY_RULE_PUT\x10(\x12\x15\n" +
-	"\x11DENY_RULE_DELETED\x10)\"\x89\x03\n" +
+	"\x11DENY_RULE_DELETED\x10)\x12\x15\n" +
+	"\x11CONDITION_CHANGED\x10*\"\x89\x03\n" +
 	"\x11QueryAuditRequest\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x1a\n" +
 	"\bresource\x18\x02 \x01(\tR\bresource\x129\n" +

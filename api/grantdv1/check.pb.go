@@ -9,6 +9,7 @@ package grantdv1
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	structpb "google.golang.org/protobuf/types/known/structpb"
 	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 	reflect "reflect"
 	sync "sync"
@@ -87,20 +88,26 @@ const (
 	Reason_PENDING Reason = 7
 	// A grant would allow, and a deny rule overrides it.
 	Reason_DENIED_BY_RULE Reason = 8
+	// A condition of the grant is false, was deleted, or could not be evaluated.
+	Reason_CONDITION_FAILED Reason = 9
+	// A condition of the grant needs a key that the check's context lacks.
+	Reason_CONTEXT_MISSING Reason = 10
 )
 
 // Enum value maps for Reason.
 var (
 	Reason_name = map[int32]string{
-		0: "REASON_UNSPECIFIED",
-		1: "ALLOWED",
-		2: "NO_GRANT",
-		3: "REVOKED",
-		4: "EXPIRED",
-		5: "NOT_YET_VALID",
-		6: "VALIDITY_UNCERTAIN",
-		7: "PENDING",
-		8: "DENIED_BY_RULE",
+		0:  "REASON_UNSPECIFIED",
+		1:  "ALLOWED",
+		2:  "NO_GRANT",
+		3:  "REVOKED",
+		4:  "EXPIRED",
+		5:  "NOT_YET_VALID",
+		6:  "VALIDITY_UNCERTAIN",
+		7:  "PENDING",
+		8:  "DENIED_BY_RULE",
+		9:  "CONDITION_FAILED",
+		10: "CONTEXT_MISSING",
 	}
 	Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED": 0,
@@ -112,6 +119,8 @@ var (
 		"VALIDITY_UNCERTAIN": 6,
 		"PENDING":            7,
 		"DENIED_BY_RULE":     8,
+		"CONDITION_FAILED":   9,
+		"CONTEXT_MISSING":    10,
 	}
 )
 
@@ -201,8 +210,10 @@ type CheckRequest struct {
 	Subject string                 `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`
 	Action  string                 `protobuf:"bytes,2,opt,name=action,proto3" json:"action,omitempty"`
 	// One exact path.
-	Resource      string      `protobuf:"bytes,3,opt,name=resource,proto3" json:"resource,omitempty"`
-	Consistency   Consistency `protobuf:"varint,4,opt,name=consistency,proto3,enum=grantd.v1.Consistency" json:"consistency,omitempty"`
+	Resource    string      `protobuf:"bytes,3,opt,name=resource,proto3" json:"resource,omitempty"`
+	Consistency Consistency `protobuf:"varint,4,opt,name=consistency,proto3,enum=grantd.v1.Consistency" json:"consistency,omitempty"`
+	// What the caller asserts about the request, for conditions. At most 4 KiB as protobuf.
+	Context       *structpb.Struct `protobuf:"bytes,5,opt,name=context,proto3" json:"context,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -263,6 +274,13 @@ func (x *CheckRequest) GetConsistency() Consistency {
 		return x.Consistency
 	}
 	return Consistency_CONSISTENCY_UNSPECIFIED
+}
+
+func (x *CheckRequest) GetContext() *structpb.Struct {
+	if x != nil {
+		return x.Context
+	}
+	return nil
 }
 
 type CheckResponse struct {
@@ -1057,12 +1075,13 @@ var File_grantd_v1_check_proto protoreflect.FileDescriptor
 
 const file_grantd_v1_check_proto_rawDesc = "" +
 	"\n" +
-	"\x15grantd/v1/check.proto\x12\tgrantd.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x16grantd/v1/lookup.proto\x1a\x15grantd/v1/model.proto\x1a\x16grantd/v1/policy.proto\"\x96\x01\n" +
+	"\x15grantd/v1/check.proto\x12\tgrantd.v1\x1a\x1cgoogle/protobuf/struct.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x16grantd/v1/lookup.proto\x1a\x15grantd/v1/model.proto\x1a\x16grantd/v1/policy.proto\"\xc9\x01\n" +
 	"\fCheckRequest\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x16\n" +
 	"\x06action\x18\x02 \x01(\tR\x06action\x12\x1a\n" +
 	"\bresource\x18\x03 \x01(\tR\bresource\x128\n" +
-	"\vconsistency\x18\x04 \x01(\x0e2\x16.grantd.v1.ConsistencyR\vconsistency\"\xf1\x01\n" +
+	"\vconsistency\x18\x04 \x01(\x0e2\x16.grantd.v1.ConsistencyR\vconsistency\x121\n" +
+	"\acontext\x18\x05 \x01(\v2\x17.google.protobuf.StructR\acontext\"\xf1\x01\n" +
 	"\rCheckResponse\x12\x18\n" +
 	"\aallowed\x18\x01 \x01(\bR\aallowed\x12)\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x11.grantd.v1.ReasonR\x06reason\x12\x19\n" +
@@ -1137,7 +1156,7 @@ const file_grantd_v1_check_proto_rawDesc = "" +
 	"\x11HOLDER_REVOCATION\x10\x03*B\n" +
 	"\vConsistency\x12\x1b\n" +
 	"\x17CONSISTENCY_UNSPECIFIED\x10\x00\x12\x16\n" +
-	"\x12CONSISTENCY_QUORUM\x10\x01*\xa1\x01\n" +
+	"\x12CONSISTENCY_QUORUM\x10\x01*\xcc\x01\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aALLOWED\x10\x01\x12\f\n" +
@@ -1147,7 +1166,10 @@ const file_grantd_v1_check_proto_rawDesc = "" +
 	"\rNOT_YET_VALID\x10\x05\x12\x16\n" +
 	"\x12VALIDITY_UNCERTAIN\x10\x06\x12\v\n" +
 	"\aPENDING\x10\a\x12\x12\n" +
-	"\x0eDENIED_BY_RULE\x10\bB%Z#polaris.example/grantd/api/grantdv1b\x06proto3"
+	"\x0eDENIED_BY_RULE\x10\b\x12\x14\n" +
+	"\x10CONDITION_FAILED\x10\t\x12\x13\n" +
+	"\x0fCONTEXT_MISSING\x10\n" +
+	"B%Z#polaris.example/grantd/api/grantdv1b\x06proto3"
 
 var (
 	file_grantd_v1_check_proto_rawDescOnce sync.Once
@@ -1178,41 +1200,43 @@ var file_grantd_v1_check_proto_goTypes = []any{
 	(*ExplainedDenyRule)(nil),     // 11: grantd.v1.ExplainedDenyRule
 	(*ExplainedGrant)(nil),        // 12: grantd.v1.ExplainedGrant
 	(*Ending)(nil),                // 13: grantd.v1.Ending
-	(*timestamppb.Timestamp)(nil), // 14: google.protobuf.Timestamp
-	(*Interval)(nil),              // 15: grantd.v1.Interval
-	(*Error)(nil),                 // 16: grantd.v1.Error
-	(*DenyRule)(nil),              // 17: grantd.v1.DenyRule
-	(*Grant)(nil),                 // 18: grantd.v1.Grant
-	(*PathLink)(nil),              // 19: grantd.v1.PathLink
+	(*structpb.Struct)(nil),       // 14: google.protobuf.Struct
+	(*timestamppb.Timestamp)(nil), // 15: google.protobuf.Timestamp
+	(*Interval)(nil),              // 16: grantd.v1.Interval
+	(*Error)(nil),                 // 17: grantd.v1.Error
+	(*DenyRule)(nil),              // 18: grantd.v1.DenyRule
+	(*Grant)(nil),                 // 19: grantd.v1.Grant
+	(*PathLink)(nil),              // 20: grantd.v1.PathLink
 }
 var file_grantd_v1_check_proto_depIdxs = []int32{
 	0,  // 0: grantd.v1.CheckRequest.consistency:type_name -> grantd.v1.Consistency
-	1,  // 1: grantd.v1.CheckResponse.reason:type_name -> grantd.v1.Reason
-	14, // 2: grantd.v1.CheckResponse.expires_at:type_name -> google.protobuf.Timestamp
-	15, // 3: grantd.v1.CheckResponse.interval:type_name -> grantd.v1.Interval
-	3,  // 4: grantd.v1.BatchCheckRequest.checks:type_name -> grantd.v1.CheckRequest
-	4,  // 5: grantd.v1.BatchCheckResponse.results:type_name -> grantd.v1.CheckResponse
-	3,  // 6: grantd.v1.CheckStreamRequest.checks:type_name -> grantd.v1.CheckRequest
-	9,  // 7: grantd.v1.CheckStreamResponse.results:type_name -> grantd.v1.CheckStreamResult
-	1,  // 8: grantd.v1.CheckStreamResult.reason:type_name -> grantd.v1.Reason
-	16, // 9: grantd.v1.CheckStreamResult.error:type_name -> grantd.v1.Error
-	4,  // 10: grantd.v1.ExplainResponse.decision:type_name -> grantd.v1.CheckResponse
-	12, // 11: grantd.v1.ExplainResponse.candidates:type_name -> grantd.v1.ExplainedGrant
-	14, // 12: grantd.v1.ExplainResponse.continues_until:type_name -> google.protobuf.Timestamp
-	11, // 13: grantd.v1.ExplainResponse.deny_rules:type_name -> grantd.v1.ExplainedDenyRule
-	17, // 14: grantd.v1.ExplainedDenyRule.rule:type_name -> grantd.v1.DenyRule
-	18, // 15: grantd.v1.ExplainedGrant.chain:type_name -> grantd.v1.Grant
-	1,  // 16: grantd.v1.ExplainedGrant.reason:type_name -> grantd.v1.Reason
-	19, // 17: grantd.v1.ExplainedGrant.path:type_name -> grantd.v1.PathLink
-	14, // 18: grantd.v1.ExplainedGrant.expires_at:type_name -> google.protobuf.Timestamp
-	13, // 19: grantd.v1.ExplainedGrant.ending:type_name -> grantd.v1.Ending
-	2,  // 20: grantd.v1.Ending.cause:type_name -> grantd.v1.Ending.Cause
-	14, // 21: grantd.v1.Ending.ended_at:type_name -> google.protobuf.Timestamp
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	14, // 1: grantd.v1.CheckRequest.context:type_name -> google.protobuf.Struct
+	1,  // 2: grantd.v1.CheckResponse.reason:type_name -> grantd.v1.Reason
+	15, // 3: grantd.v1.CheckResponse.expires_at:type_name -> google.protobuf.Timestamp
+	16, // 4: grantd.v1.CheckResponse.interval:type_name -> grantd.v1.Interval
+	3,  // 5: grantd.v1.BatchCheckRequest.checks:type_name -> grantd.v1.CheckRequest
+	4,  // 6: grantd.v1.BatchCheckResponse.results:type_name -> grantd.v1.CheckResponse
+	3,  // 7: grantd.v1.CheckStreamRequest.checks:type_name -> grantd.v1.CheckRequest
+	9,  // 8: grantd.v1.CheckStreamResponse.results:type_name -> grantd.v1.CheckStreamResult
+	1,  // 9: grantd.v1.CheckStreamResult.reason:type_name -> grantd.v1.Reason
+	17, // 10: grantd.v1.CheckStreamResult.error:type_name -> grantd.v1.Error
+	4,  // 11: grantd.v1.ExplainResponse.decision:type_name -> grantd.v1.CheckResponse
+	12, // 12: grantd.v1.ExplainResponse.candidates:type_name -> grantd.v1.ExplainedGrant
+	15, // 13: grantd.v1.ExplainResponse.continues_until:type_name -> google.protobuf.Timestamp
+	11, // 14: grantd.v1.ExplainResponse.deny_rules:type_name -> grantd.v1.ExplainedDenyRule
+	18, // 15: grantd.v1.ExplainedDenyRule.rule:type_name -> grantd.v1.DenyRule
+	19, // 16: grantd.v1.ExplainedGrant.chain:type_name -> grantd.v1.Grant
+	1,  // 17: grantd.v1.ExplainedGrant.reason:type_name -> grantd.v1.Reason
+	20, // 18: grantd.v1.ExplainedGrant.path:type_name -> grantd.v1.PathLink
+	15, // 19: grantd.v1.ExplainedGrant.expires_at:type_name -> google.protobuf.Timestamp
+	13, // 20: grantd.v1.ExplainedGrant.ending:type_name -> grantd.v1.Ending
+	2,  // 21: grantd.v1.Ending.cause:type_name -> grantd.v1.Ending.Cause
+	15, // 22: grantd.v1.Ending.ended_at:type_name -> google.protobuf.Timestamp
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_grantd_v1_check_proto_init() }

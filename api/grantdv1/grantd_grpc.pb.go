@@ -726,9 +726,12 @@ var PermissionService_ServiceDesc = grpc.ServiceDesc{
 }
 
 const (
-	PolicyService_PutDenyRule_FullMethodName    = "/grantd.v1.PolicyService/PutDenyRule"
-	PolicyService_DeleteDenyRule_FullMethodName = "/grantd.v1.PolicyService/DeleteDenyRule"
-	PolicyService_ListDenyRules_FullMethodName  = "/grantd.v1.PolicyService/ListDenyRules"
+	PolicyService_PutDenyRule_FullMethodName     = "/grantd.v1.PolicyService/PutDenyRule"
+	PolicyService_DeleteDenyRule_FullMethodName  = "/grantd.v1.PolicyService/DeleteDenyRule"
+	PolicyService_ListDenyRules_FullMethodName   = "/grantd.v1.PolicyService/ListDenyRules"
+	PolicyService_PutCondition_FullMethodName    = "/grantd.v1.PolicyService/PutCondition"
+	PolicyService_DeleteCondition_FullMethodName = "/grantd.v1.PolicyService/DeleteCondition"
+	PolicyService_ListConditions_FullMethodName  = "/grantd.v1.PolicyService/ListConditions"
 )
 
 // PolicyServiceClient is the client API for PolicyService service.
@@ -743,6 +746,12 @@ type PolicyServiceClient interface {
 	DeleteDenyRule(ctx context.Context, in *DeleteDenyRuleRequest, opts ...grpc.CallOption) (*WriteResult, error)
 	// Returns one page of deny rules. Requires the auditor, checker or issuer role.
 	ListDenyRules(ctx context.Context, in *ListDenyRulesRequest, opts ...grpc.CallOption) (*ListDenyRulesResponse, error)
+	// Creates a condition, or replaces it in every grant that names it. Requires the admin role.
+	PutCondition(ctx context.Context, in *PutConditionRequest, opts ...grpc.CallOption) (*WriteResult, error)
+	// Makes the grants that name a condition allow nothing, until it is put again. Requires the admin role.
+	DeleteCondition(ctx context.Context, in *DeleteConditionRequest, opts ...grpc.CallOption) (*WriteResult, error)
+	// Returns one page of conditions, to any caller.
+	ListConditions(ctx context.Context, in *ListConditionsRequest, opts ...grpc.CallOption) (*ListConditionsResponse, error)
 }
 
 type policyServiceClient struct {
@@ -783,6 +792,36 @@ func (c *policyServiceClient) ListDenyRules(ctx context.Context, in *ListDenyRul
 	return out, nil
 }
 
+func (c *policyServiceClient) PutCondition(ctx context.Context, in *PutConditionRequest, opts ...grpc.CallOption) (*WriteResult, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(WriteResult)
+	err := c.cc.Invoke(ctx, PolicyService_PutCondition_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *policyServiceClient) DeleteCondition(ctx context.Context, in *DeleteConditionRequest, opts ...grpc.CallOption) (*WriteResult, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(WriteResult)
+	err := c.cc.Invoke(ctx, PolicyService_DeleteCondition_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *policyServiceClient) ListConditions(ctx context.Context, in *ListConditionsRequest, opts ...grpc.CallOption) (*ListConditionsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListConditionsResponse)
+	err := c.cc.Invoke(ctx, PolicyService_ListConditions_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // PolicyServiceServer is the server API for PolicyService service.
 // All implementations must embed UnimplementedPolicyServiceServer
 // for forward compatibility.
@@ -795,6 +834,12 @@ type PolicyServiceServer interface {
 	DeleteDenyRule(context.Context, *DeleteDenyRuleRequest) (*WriteResult, error)
 	// Returns one page of deny rules. Requires the auditor, checker or issuer role.
 	ListDenyRules(context.Context, *ListDenyRulesRequest) (*ListDenyRulesResponse, error)
+	// Creates a condition, or replaces it in every grant that names it. Requires the admin role.
+	PutCondition(context.Context, *PutConditionRequest) (*WriteResult, error)
+	// Makes the grants that name a condition allow nothing, until it is put again. Requires the admin role.
+	DeleteCondition(context.Context, *DeleteConditionRequest) (*WriteResult, error)
+	// Returns one page of conditions, to any caller.
+	ListConditions(context.Context, *ListConditionsRequest) (*ListConditionsResponse, error)
 	mustEmbedUnimplementedPolicyServiceServer()
 }
 
@@ -813,6 +858,15 @@ func (UnimplementedPolicyServiceServer) DeleteDenyRule(context.Context, *DeleteD
 }
 func (UnimplementedPolicyServiceServer) ListDenyRules(context.Context, *ListDenyRulesRequest) (*ListDenyRulesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListDenyRules not implemented")
+}
+func (UnimplementedPolicyServiceServer) PutCondition(context.Context, *PutConditionRequest) (*WriteResult, error) {
+	return nil, status.Error(codes.Unimplemented, "method PutCondition not implemented")
+}
+func (UnimplementedPolicyServiceServer) DeleteCondition(context.Context, *DeleteConditionRequest) (*WriteResult, error) {
+	return nil, status.Error(codes.Unimplemented, "method DeleteCondition not implemented")
+}
+func (UnimplementedPolicyServiceServer) ListConditions(context.Context, *ListConditionsRequest) (*ListConditionsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListConditions not implemented")
 }
 func (UnimplementedPolicyServiceServer) mustEmbedUnimplementedPolicyServiceServer() {}
 func (UnimplementedPolicyServiceServer) testEmbeddedByValue()                       {}
@@ -889,6 +943,60 @@ func _PolicyService_ListDenyRules_Handler(srv interface{}, ctx context.Context, 
 	return interceptor(ctx, in, info, handler)
 }
 
+func _PolicyService_PutCondition_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(PutConditionRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PolicyServiceServer).PutCondition(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: PolicyService_PutCondition_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PolicyServiceServer).PutCondition(ctx, req.(*PutConditionRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _PolicyService_DeleteCondition_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DeleteConditionRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PolicyServiceServer).DeleteCondition(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: PolicyService_DeleteCondition_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PolicyServiceServer).DeleteCondition(ctx, req.(*DeleteConditionRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _PolicyService_ListConditions_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListConditionsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PolicyServiceServer).ListConditions(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: PolicyService_ListConditions_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PolicyServiceServer).ListConditions(ctx, req.(*ListConditionsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // PolicyService_ServiceDesc is the grpc.ServiceDesc for PolicyService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -907,6 +1015,18 @@ var PolicyService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListDenyRules",
 			Handler:    _PolicyService_ListDenyRules_Handler,
+		},
+		{
+			MethodName: "PutCondition",
+			Handler:    _PolicyService_PutCondition_Handler,
+		},
+		{
+			MethodName: "DeleteCondition",
+			Handler:    _PolicyService_DeleteCondition_Handler,
+		},
+		{
+			MethodName: "ListConditions",
+			Handler:    _PolicyService_ListConditions_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

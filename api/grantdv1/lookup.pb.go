@@ -9,6 +9,7 @@ package grantdv1
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	structpb "google.golang.org/protobuf/types/known/structpb"
 	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 	reflect "reflect"
 	sync "sync"
@@ -34,7 +35,9 @@ type ListSubjectsRequest struct {
 	PageSize  uint32 `protobuf:"varint,4,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
 	PageToken string `protobuf:"bytes,5,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
 	// Lists a subject once for each grant that allows it. action is then optional.
-	AllGrants     bool `protobuf:"varint,6,opt,name=all_grants,json=allGrants,proto3" json:"all_grants,omitempty"`
+	AllGrants bool `protobuf:"varint,6,opt,name=all_grants,json=allGrants,proto3" json:"all_grants,omitempty"`
+	// That of CheckRequest. Without it, all_grants also lists the grants whose conditions need one.
+	Context       *structpb.Struct `protobuf:"bytes,7,opt,name=context,proto3" json:"context,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -111,6 +114,13 @@ func (x *ListSubjectsRequest) GetAllGrants() bool {
 	return false
 }
 
+func (x *ListSubjectsRequest) GetContext() *structpb.Struct {
+	if x != nil {
+		return x.Context
+	}
+	return nil
+}
+
 type ListSubjectsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Each subject once, with groups expanded, in no particular order.
@@ -118,8 +128,10 @@ type ListSubjectsResponse struct {
 	// Empty on the last page. An earlier page can be short or empty.
 	NextPageToken string `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
 	Index         uint64 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// A condition needed a key that the context lacks, so other contexts may allow more.
+	ContextMissing bool `protobuf:"varint,5,opt,name=context_missing,json=contextMissing,proto3" json:"context_missing,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ListSubjectsResponse) Reset() {
@@ -173,6 +185,13 @@ func (x *ListSubjectsResponse) GetIndex() uint64 {
 	return 0
 }
 
+func (x *ListSubjectsResponse) GetContextMissing() bool {
+	if x != nil {
+		return x.ContextMissing
+	}
+	return false
+}
+
 // ListResourcesRequest asks on which resources a subject may perform an action now.
 type ListResourcesRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -184,7 +203,9 @@ type ListResourcesRequest struct {
 	PageSize  uint32 `protobuf:"varint,4,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
 	PageToken string `protobuf:"bytes,5,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
 	// Lists a pattern once for each grant that allows it. action is then optional.
-	AllGrants     bool `protobuf:"varint,6,opt,name=all_grants,json=allGrants,proto3" json:"all_grants,omitempty"`
+	AllGrants bool `protobuf:"varint,6,opt,name=all_grants,json=allGrants,proto3" json:"all_grants,omitempty"`
+	// That of CheckRequest. Without it, all_grants also lists the grants whose conditions need one.
+	Context       *structpb.Struct `protobuf:"bytes,7,opt,name=context,proto3" json:"context,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -261,6 +282,13 @@ func (x *ListResourcesRequest) GetAllGrants() bool {
 	return false
 }
 
+func (x *ListResourcesRequest) GetContext() *structpb.Struct {
+	if x != nil {
+		return x.Context
+	}
+	return nil
+}
+
 type ListResourcesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Each pattern once, as it was granted, in no particular order.
@@ -268,8 +296,10 @@ type ListResourcesResponse struct {
 	// Empty on the last page. An earlier page can be short or empty.
 	NextPageToken string `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
 	Index         uint64 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// A condition needed a key that the context lacks, so other contexts may allow more.
+	ContextMissing bool `protobuf:"varint,5,opt,name=context_missing,json=contextMissing,proto3" json:"context_missing,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ListResourcesResponse) Reset() {
@@ -323,6 +353,13 @@ func (x *ListResourcesResponse) GetIndex() uint64 {
 	return 0
 }
 
+func (x *ListResourcesResponse) GetContextMissing() bool {
+	if x != nil {
+		return x.ContextMissing
+	}
+	return false
+}
+
 // ListActionsRequest asks which actions a subject may perform on a resource now.
 type ListActionsRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -330,8 +367,10 @@ type ListActionsRequest struct {
 	// One exact path.
 	Resource string `protobuf:"bytes,2,opt,name=resource,proto3" json:"resource,omitempty"`
 	// Default 100, at most 1,000.
-	PageSize      uint32 `protobuf:"varint,3,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
-	PageToken     string `protobuf:"bytes,4,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	PageSize  uint32 `protobuf:"varint,3,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	PageToken string `protobuf:"bytes,4,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	// That of CheckRequest.
+	Context       *structpb.Struct `protobuf:"bytes,5,opt,name=context,proto3" json:"context,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -394,6 +433,13 @@ func (x *ListActionsRequest) GetPageToken() string {
 	return ""
 }
 
+func (x *ListActionsRequest) GetContext() *structpb.Struct {
+	if x != nil {
+		return x.Context
+	}
+	return nil
+}
+
 type ListActionsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Sorted, with action sets expanded. "*" stands for all actions.
@@ -401,6 +447,8 @@ type ListActionsResponse struct {
 	// Empty on the last page.
 	NextPageToken string `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
 	Index         uint64 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	// A condition needed a key that the context lacks, so other contexts may allow more.
+	ContextMissing bool `protobuf:"varint,5,opt,name=context_missing,json=contextMissing,proto3" json:"context_missing,omitempty"`
 	// If actions has "*": the actions that deny rules exclude from it, sorted.
 	DeniedActions []string `protobuf:"bytes,4,rep,name=denied_actions,json=deniedActions,proto3" json:"denied_actions,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -458,6 +506,13 @@ func (x *ListActionsResponse) GetIndex() uint64 {
 	return 0
 }
 
+func (x *ListActionsResponse) GetContextMissing() bool {
+	if x != nil {
+		return x.ContextMissing
+	}
+	return false
+}
+
 func (x *ListActionsResponse) GetDeniedActions() []string {
 	if x != nil {
 		return x.DeniedActions
@@ -467,8 +522,9 @@ func (x *ListActionsResponse) GetDeniedActions() []string {
 
 // Access is one way in which a subject is allowed. There may be others.
 type Access struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Subject string                 `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In ListSubjects, "*" stands for every subject that meets the conditions.
+	Subject string `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`
 	// The grant's pattern.
 	Resource string `protobuf:"bytes,2,opt,name=resource,proto3" json:"resource,omitempty"`
 	// Each "*" segment of resource matches any one segment.
@@ -487,7 +543,9 @@ type Access struct {
 	// Set with all_grants, for an elevation: its access request.
 	RequestId string `protobuf:"bytes,10,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// The parts of this access that deny rules override. An access that one rule overrides completely is not listed.
-	Exclusions    []*Exclusion `protobuf:"bytes,11,rep,name=exclusions,proto3" json:"exclusions,omitempty"`
+	Exclusions []*Exclusion `protobuf:"bytes,11,rep,name=exclusions,proto3" json:"exclusions,omitempty"`
+	// The conditions of the grant and its ancestors.
+	Conditions    []string `protobuf:"bytes,12,rep,name=conditions,proto3" json:"conditions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -595,6 +653,13 @@ func (x *Access) GetRequestId() string {
 func (x *Access) GetExclusions() []*Exclusion {
 	if x != nil {
 		return x.Exclusions
+	}
+	return nil
+}
+
+func (x *Access) GetConditions() []string {
+	if x != nil {
+		return x.Conditions
 	}
 	return nil
 }
@@ -727,7 +792,7 @@ var File_grantd_v1_lookup_proto protoreflect.FileDescriptor
 
 const file_grantd_v1_lookup_proto_rawDesc = "" +
 	"\n" +
-	"\x16grantd/v1/lookup.proto\x12\tgrantd.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xcb\x01\n" +
+	"\x16grantd/v1/lookup.proto\x12\tgrantd.v1\x1a\x1cgoogle/protobuf/struct.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xfe\x01\n" +
 	"\x13ListSubjectsRequest\x12\x1a\n" +
 	"\bresource\x18\x01 \x01(\tR\bresource\x12\x16\n" +
 	"\x06action\x18\x02 \x01(\tR\x06action\x12%\n" +
@@ -736,11 +801,13 @@ const file_grantd_v1_lookup_proto_rawDesc = "" +
 	"\n" +
 	"page_token\x18\x05 \x01(\tR\tpageToken\x12\x1d\n" +
 	"\n" +
-	"all_grants\x18\x06 \x01(\bR\tallGrants\"\x83\x01\n" +
+	"all_grants\x18\x06 \x01(\bR\tallGrants\x121\n" +
+	"\acontext\x18\a \x01(\v2\x17.google.protobuf.StructR\acontext\"\xac\x01\n" +
 	"\x14ListSubjectsResponse\x12-\n" +
 	"\bsubjects\x18\x01 \x03(\v2\x11.grantd.v1.AccessR\bsubjects\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05index\"\xbb\x01\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\x12'\n" +
+	"\x0fcontext_missing\x18\x05 \x01(\bR\x0econtextMissing\"\xee\x01\n" +
 	"\x14ListResourcesRequest\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x16\n" +
 	"\x06action\x18\x02 \x01(\tR\x06action\x12\x16\n" +
@@ -749,22 +816,26 @@ const file_grantd_v1_lookup_proto_rawDesc = "" +
 	"\n" +
 	"page_token\x18\x05 \x01(\tR\tpageToken\x12\x1d\n" +
 	"\n" +
-	"all_grants\x18\x06 \x01(\bR\tallGrants\"\x86\x01\n" +
+	"all_grants\x18\x06 \x01(\bR\tallGrants\x121\n" +
+	"\acontext\x18\a \x01(\v2\x17.google.protobuf.StructR\acontext\"\xaf\x01\n" +
 	"\x15ListResourcesResponse\x12/\n" +
 	"\tresources\x18\x01 \x03(\v2\x11.grantd.v1.AccessR\tresources\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05index\"\x86\x01\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\x12'\n" +
+	"\x0fcontext_missing\x18\x05 \x01(\bR\x0econtextMissing\"\xb9\x01\n" +
 	"\x12ListActionsRequest\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x1a\n" +
 	"\bresource\x18\x02 \x01(\tR\bresource\x12\x1b\n" +
 	"\tpage_size\x18\x03 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x04 \x01(\tR\tpageToken\"\x94\x01\n" +
+	"page_token\x18\x04 \x01(\tR\tpageToken\x121\n" +
+	"\acontext\x18\x05 \x01(\v2\x17.google.protobuf.StructR\acontext\"\xbd\x01\n" +
 	"\x13ListActionsResponse\x12\x18\n" +
 	"\aactions\x18\x01 \x03(\tR\aactions\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05index\x12%\n" +
-	"\x0edenied_actions\x18\x04 \x03(\tR\rdeniedActions\"\x9c\x03\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\x12'\n" +
+	"\x0fcontext_missing\x18\x05 \x01(\bR\x0econtextMissing\x12%\n" +
+	"\x0edenied_actions\x18\x04 \x03(\tR\rdeniedActions\"\xbc\x03\n" +
 	"\x06Access\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x1a\n" +
 	"\bresource\x18\x02 \x01(\tR\bresource\x12#\n" +
@@ -781,7 +852,10 @@ const file_grantd_v1_lookup_proto_rawDesc = "" +
 	" \x01(\tR\trequestId\x124\n" +
 	"\n" +
 	"exclusions\x18\v \x03(\v2\x14.grantd.v1.ExclusionR\n" +
-	"exclusions\"^\n" +
+	"exclusions\x12\x1e\n" +
+	"\n" +
+	"conditions\x18\f \x03(\tR\n" +
+	"conditions\"^\n" +
 	"\tExclusion\x12\x1b\n" +
 	"\tdeny_rule\x18\x01 \x01(\tR\bdenyRule\x12\x1a\n" +
 	"\bresource\x18\x02 \x01(\tR\bresource\x12\x18\n" +
@@ -815,20 +889,24 @@ var file_grantd_v1_lookup_proto_goTypes = []any{
 	(*Access)(nil),                // 6: grantd.v1.Access
 	(*Exclusion)(nil),             // 7: grantd.v1.Exclusion
 	(*PathLink)(nil),              // 8: grantd.v1.PathLink
-	(*timestamppb.Timestamp)(nil), // 9: google.protobuf.Timestamp
+	(*structpb.Struct)(nil),       // 9: google.protobuf.Struct
+	(*timestamppb.Timestamp)(nil), // 10: google.protobuf.Timestamp
 }
 var file_grantd_v1_lookup_proto_depIdxs = []int32{
-	6, // 0: grantd.v1.ListSubjectsResponse.subjects:type_name -> grantd.v1.Access
-	6, // 1: grantd.v1.ListResourcesResponse.resources:type_name -> grantd.v1.Access
-	8, // 2: grantd.v1.Access.path:type_name -> grantd.v1.PathLink
-	9, // 3: grantd.v1.Access.expires_at:type_name -> google.protobuf.Timestamp
-	7, // 4: grantd.v1.Access.exclusions:type_name -> grantd.v1.Exclusion
-	9, // 5: grantd.v1.PathLink.expires_at:type_name -> google.protobuf.Timestamp
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	9,  // 0: grantd.v1.ListSubjectsRequest.context:type_name -> google.protobuf.Struct
+	6,  // 1: grantd.v1.ListSubjectsResponse.subjects:type_name -> grantd.v1.Access
+	9,  // 2: grantd.v1.ListResourcesRequest.context:type_name -> google.protobuf.Struct
+	6,  // 3: grantd.v1.ListResourcesResponse.resources:type_name -> grantd.v1.Access
+	9,  // 4: grantd.v1.ListActionsRequest.context:type_name -> google.protobuf.Struct
+	8,  // 5: grantd.v1.Access.path:type_name -> grantd.v1.PathLink
+	10, // 6: grantd.v1.Access.expires_at:type_name -> google.protobuf.Timestamp
+	7,  // 7: grantd.v1.Access.exclusions:type_name -> grantd.v1.Exclusion
+	10, // 8: grantd.v1.PathLink.expires_at:type_name -> google.protobuf.Timestamp
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_grantd_v1_lookup_proto_init() }

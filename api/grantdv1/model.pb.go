@@ -57,9 +57,13 @@ type Grant struct {
 	MembershipIds []string `protobuf:"bytes,18,rep,name=membership_ids,json=membershipIds,proto3" json:"membership_ids,omitempty"`
 	// Set by GetGrant and ListGrants: those of actions that a delegation or an elevation no longer allows,
 	// because they were removed from an action set.
-	LostActions   []string `protobuf:"bytes,19,rep,name=lost_actions,json=lostActions,proto3" json:"lost_actions,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LostActions []string `protobuf:"bytes,19,rep,name=lost_actions,json=lostActions,proto3" json:"lost_actions,omitempty"`
+	// The grant allows only if this condition and all of inherited_conditions hold.
+	Condition string `protobuf:"bytes,20,opt,name=condition,proto3" json:"condition,omitempty"`
+	// The conditions of the grant's ancestors, sorted.
+	InheritedConditions []string `protobuf:"bytes,21,rep,name=inherited_conditions,json=inheritedConditions,proto3" json:"inherited_conditions,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Grant) Reset() {
@@ -221,6 +225,20 @@ func (x *Grant) GetMembershipIds() []string {
 func (x *Grant) GetLostActions() []string {
 	if x != nil {
 		return x.LostActions
+	}
+	return nil
+}
+
+func (x *Grant) GetCondition() string {
+	if x != nil {
+		return x.Condition
+	}
+	return ""
+}
+
+func (x *Grant) GetInheritedConditions() []string {
+	if x != nil {
+		return x.InheritedConditions
 	}
 	return nil
 }
@@ -476,7 +494,7 @@ var File_grantd_v1_model_proto protoreflect.FileDescriptor
 
 const file_grantd_v1_model_proto_rawDesc = "" +
 	"\n" +
-	"\x15grantd/v1/model.proto\x12\tgrantd.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xa1\x05\n" +
+	"\x15grantd/v1/model.proto\x12\tgrantd.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xf2\x05\n" +
 	"\x05Grant\x12\x19\n" +
 	"\bgrant_id\x18\x01 \x01(\tR\agrantId\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x1a\n" +
@@ -501,7 +519,9 @@ const file_grantd_v1_model_proto_rawDesc = "" +
 	"actionSets\x12#\n" +
 	"\rhas_wildcards\x18\x11 \x01(\bR\fhasWildcards\x12%\n" +
 	"\x0emembership_ids\x18\x12 \x03(\tR\rmembershipIds\x12!\n" +
-	"\flost_actions\x18\x13 \x03(\tR\vlostActions\"\x8d\x01\n" +
+	"\flost_actions\x18\x13 \x03(\tR\vlostActions\x12\x1c\n" +
+	"\tcondition\x18\x14 \x01(\tR\tcondition\x121\n" +
+	"\x14inherited_conditions\x18\x15 \x03(\tR\x13inheritedConditions\"\x8d\x01\n" +
 	"\rImportOptions\x12B\n" +
 	"\x0flast_expires_at\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\rlastExpiresAt\x128\n" +
 	"\x18include_revoked_subjects\x18\x02 \x01(\bR\x16includeRevokedSubjects\"[\n" +

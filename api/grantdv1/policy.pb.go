@@ -450,6 +450,348 @@ func (x *ListDenyRulesResponse) GetNextPageToken() string {
 	return ""
 }
 
+// Condition restricts the grants that name it, and everything delegated from them.
+type Condition struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// A CEL expression over "context" and "now" that must be true. It may be empty if required_groups is not.
+	Expression string `protobuf:"bytes,2,opt,name=expression,proto3" json:"expression,omitempty"`
+	// The checked subject must be a direct or indirect member of each of these stored groups.
+	RequiredGroups []string `protobuf:"bytes,3,rep,name=required_groups,json=requiredGroups,proto3" json:"required_groups,omitempty"`
+	// Those of required_groups that were deleted. With one, the condition never holds.
+	DeletedGroups []string `protobuf:"bytes,4,rep,name=deleted_groups,json=deletedGroups,proto3" json:"deleted_groups,omitempty"`
+	// The subject that put the condition.
+	Issuer        string `protobuf:"bytes,5,opt,name=issuer,proto3" json:"issuer,omitempty"`
+	ChangedIndex  uint64 `protobuf:"varint,6,opt,name=changed_index,json=changedIndex,proto3" json:"changed_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Condition) Reset() {
+	*x = Condition{}
+	mi := &file_grantd_v1_policy_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Condition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Condition) ProtoMessage() {}
+
+func (x *Condition) ProtoReflect() protoreflect.Message {
+	mi := &file_grantd_v1_policy_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Condition.ProtoReflect.Descriptor instead.
+func (*Condition) Descriptor() ([]byte, []int) {
+	return file_grantd_v1_policy_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Condition) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Condition) GetExpression() string {
+	if x != nil {
+		return x.Expression
+	}
+	return ""
+}
+
+func (x *Condition) GetRequiredGroups() []string {
+	if x != nil {
+		return x.RequiredGroups
+	}
+	return nil
+}
+
+func (x *Condition) GetDeletedGroups() []string {
+	if x != nil {
+		return x.DeletedGroups
+	}
+	return nil
+}
+
+func (x *Condition) GetIssuer() string {
+	if x != nil {
+		return x.Issuer
+	}
+	return ""
+}
+
+func (x *Condition) GetChangedIndex() uint64 {
+	if x != nil {
+		return x.ChangedIndex
+	}
+	return 0
+}
+
+type PutConditionRequest struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	OperationId string                 `protobuf:"bytes,1,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
+	Name        string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	// Give at least one of expression and required_groups.
+	Expression     string   `protobuf:"bytes,3,opt,name=expression,proto3" json:"expression,omitempty"`
+	RequiredGroups []string `protobuf:"bytes,4,rep,name=required_groups,json=requiredGroups,proto3" json:"required_groups,omitempty"`
+	Reason         string   `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *PutConditionRequest) Reset() {
+	*x = PutConditionRequest{}
+	mi := &file_grantd_v1_policy_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PutConditionRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PutConditionRequest) ProtoMessage() {}
+
+func (x *PutConditionRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_grantd_v1_policy_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PutConditionRequest.ProtoReflect.Descriptor instead.
+func (*PutConditionRequest) Descriptor() ([]byte, []int) {
+	return file_grantd_v1_policy_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *PutConditionRequest) GetOperationId() string {
+	if x != nil {
+		return x.OperationId
+	}
+	return ""
+}
+
+func (x *PutConditionRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *PutConditionRequest) GetExpression() string {
+	if x != nil {
+		return x.Expression
+	}
+	return ""
+}
+
+func (x *PutConditionRequest) GetRequiredGroups() []string {
+	if x != nil {
+		return x.RequiredGroups
+	}
+	return nil
+}
+
+func (x *PutConditionRequest) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+type DeleteConditionRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	OperationId   string                 `protobuf:"bytes,1,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
+	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Reason        string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteConditionRequest) Reset() {
+	*x = DeleteConditionRequest{}
+	mi := &file_grantd_v1_policy_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteConditionRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteConditionRequest) ProtoMessage() {}
+
+func (x *DeleteConditionRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_grantd_v1_policy_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteConditionRequest.ProtoReflect.Descriptor instead.
+func (*DeleteConditionRequest) Descriptor() ([]byte, []int) {
+	return file_grantd_v1_policy_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *DeleteConditionRequest) GetOperationId() string {
+	if x != nil {
+		return x.OperationId
+	}
+	return ""
+}
+
+func (x *DeleteConditionRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *DeleteConditionRequest) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+type ListConditionsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Optional filter.
+	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Default 100, at most 1,000.
+	PageSize      uint32 `protobuf:"varint,2,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	PageToken     string `protobuf:"bytes,3,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListConditionsRequest) Reset() {
+	*x = ListConditionsRequest{}
+	mi := &file_grantd_v1_policy_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListConditionsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListConditionsRequest) ProtoMessage() {}
+
+func (x *ListConditionsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_grantd_v1_policy_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListConditionsRequest.ProtoReflect.Descriptor instead.
+func (*ListConditionsRequest) Descriptor() ([]byte, []int) {
+	return file_grantd_v1_policy_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ListConditionsRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ListConditionsRequest) GetPageSize() uint32 {
+	if x != nil {
+		return x.PageSize
+	}
+	return 0
+}
+
+func (x *ListConditionsRequest) GetPageToken() string {
+	if x != nil {
+		return x.PageToken
+	}
+	return ""
+}
+
+type ListConditionsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Sorted by name.
+	Conditions []*Condition `protobuf:"bytes,1,rep,name=conditions,proto3" json:"conditions,omitempty"`
+	// Empty on the last page.
+	NextPageToken string `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListConditionsResponse) Reset() {
+	*x = ListConditionsResponse{}
+	mi := &file_grantd_v1_policy_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListConditionsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListConditionsResponse) ProtoMessage() {}
+
+func (x *ListConditionsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_grantd_v1_policy_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListConditionsResponse.ProtoReflect.Descriptor instead.
+func (*ListConditionsResponse) Descriptor() ([]byte, []int) {
+	return file_grantd_v1_policy_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ListConditionsResponse) GetConditions() []*Condition {
+	if x != nil {
+		return x.Conditions
+	}
+	return nil
+}
+
+func (x *ListConditionsResponse) GetNextPageToken() string {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return ""
+}
+
 var File_grantd_v1_policy_proto protoreflect.FileDescriptor
 
 const file_grantd_v1_policy_proto_rawDesc = "" +
@@ -499,6 +841,37 @@ const file_grantd_v1_policy_proto_rawDesc = "" +
 	"\x15ListDenyRulesResponse\x122\n" +
 	"\n" +
 	"deny_rules\x18\x01 \x03(\v2\x13.grantd.v1.DenyRuleR\tdenyRules\x12&\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xcc\x01\n" +
+	"\tCondition\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1e\n" +
+	"\n" +
+	"expression\x18\x02 \x01(\tR\n" +
+	"expression\x12'\n" +
+	"\x0frequired_groups\x18\x03 \x03(\tR\x0erequiredGroups\x12%\n" +
+	"\x0edeleted_groups\x18\x04 \x03(\tR\rdeletedGroups\x12\x16\n" +
+	"\x06issuer\x18\x05 \x01(\tR\x06issuer\x12#\n" +
+	"\rchanged_index\x18\x06 \x01(\x04R\fchangedIndex\"\xad\x01\n" +
+	"\x13PutConditionRequest\x12!\n" +
+	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1e\n" +
+	"\n" +
+	"expression\x18\x03 \x01(\tR\n" +
+	"expression\x12'\n" +
+	"\x0frequired_groups\x18\x04 \x03(\tR\x0erequiredGroups\x12\x16\n" +
+	"\x06reason\x18\x05 \x01(\tR\x06reason\"g\n" +
+	"\x16DeleteConditionRequest\x12!\n" +
+	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\"g\n" +
+	"\x15ListConditionsRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
+	"\tpage_size\x18\x02 \x01(\rR\bpageSize\x12\x1d\n" +
+	"\n" +
+	"page_token\x18\x03 \x01(\tR\tpageToken\"v\n" +
+	"\x16ListConditionsResponse\x124\n" +
+	"\n" +
+	"conditions\x18\x01 \x03(\v2\x14.grantd.v1.ConditionR\n" +
+	"conditions\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageTokenB%Z#polaris.example/grantd/api/grantdv1b\x06proto3"
 
 var (
@@ -513,28 +886,34 @@ func file_grantd_v1_policy_proto_rawDescGZIP() []byte {
 	return file_grantd_v1_policy_proto_rawDescData
 }
 
-var file_grantd_v1_policy_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_grantd_v1_policy_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_grantd_v1_policy_proto_goTypes = []any{
-	(*DenyRule)(nil),              // 0: grantd.v1.DenyRule
-	(*PutDenyRuleRequest)(nil),    // 1: grantd.v1.PutDenyRuleRequest
-	(*DeleteDenyRuleRequest)(nil), // 2: grantd.v1.DeleteDenyRuleRequest
-	(*ListDenyRulesRequest)(nil),  // 3: grantd.v1.ListDenyRulesRequest
-	(*ListDenyRulesResponse)(nil), // 4: grantd.v1.ListDenyRulesResponse
-	(*timestamppb.Timestamp)(nil), // 5: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 6: google.protobuf.Duration
+	(*DenyRule)(nil),               // 0: grantd.v1.DenyRule
+	(*PutDenyRuleRequest)(nil),     // 1: grantd.v1.PutDenyRuleRequest
+	(*DeleteDenyRuleRequest)(nil),  // 2: grantd.v1.DeleteDenyRuleRequest
+	(*ListDenyRulesRequest)(nil),   // 3: grantd.v1.ListDenyRulesRequest
+	(*ListDenyRulesResponse)(nil),  // 4: grantd.v1.ListDenyRulesResponse
+	(*Condition)(nil),              // 5: grantd.v1.Condition
+	(*PutConditionRequest)(nil),    // 6: grantd.v1.PutConditionRequest
+	(*DeleteConditionRequest)(nil), // 7: grantd.v1.DeleteConditionRequest
+	(*ListConditionsRequest)(nil),  // 8: grantd.v1.ListConditionsRequest
+	(*ListConditionsResponse)(nil), // 9: grantd.v1.ListConditionsResponse
+	(*timestamppb.Timestamp)(nil),  // 10: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),    // 11: google.protobuf.Duration
 }
 var file_grantd_v1_policy_proto_depIdxs = []int32{
-	5, // 0: grantd.v1.DenyRule.not_before:type_name -> google.protobuf.Timestamp
-	5, // 1: grantd.v1.DenyRule.expires_at:type_name -> google.protobuf.Timestamp
-	6, // 2: grantd.v1.PutDenyRuleRequest.ttl:type_name -> google.protobuf.Duration
-	5, // 3: grantd.v1.PutDenyRuleRequest.expires_at:type_name -> google.protobuf.Timestamp
-	5, // 4: grantd.v1.PutDenyRuleRequest.not_before:type_name -> google.protobuf.Timestamp
-	0, // 5: grantd.v1.ListDenyRulesResponse.deny_rules:type_name -> grantd.v1.DenyRule
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	10, // 0: grantd.v1.DenyRule.not_before:type_name -> google.protobuf.Timestamp
+	10, // 1: grantd.v1.DenyRule.expires_at:type_name -> google.protobuf.Timestamp
+	11, // 2: grantd.v1.PutDenyRuleRequest.ttl:type_name -> google.protobuf.Duration
+	10, // 3: grantd.v1.PutDenyRuleRequest.expires_at:type_name -> google.protobuf.Timestamp
+	10, // 4: grantd.v1.PutDenyRuleRequest.not_before:type_name -> google.protobuf.Timestamp
+	0,  // 5: grantd.v1.ListDenyRulesResponse.deny_rules:type_name -> grantd.v1.DenyRule
+	5,  // 6: grantd.v1.ListConditionsResponse.conditions:type_name -> grantd.v1.Condition
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_grantd_v1_policy_proto_init() }
@@ -548,7 +927,7 @@ func file_grantd_v1_policy_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_grantd_v1_policy_proto_rawDesc), len(file_grantd_v1_policy_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

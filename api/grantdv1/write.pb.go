@@ -148,7 +148,9 @@ type GrantRequest struct {
 	// A stored group, in place of subject.
 	Group string `protobuf:"bytes,16,opt,name=group,proto3" json:"group,omitempty"`
 	// Beside or in place of actions. The grant follows later changes of these sets.
-	ActionSets    []string `protobuf:"bytes,17,rep,name=action_sets,json=actionSets,proto3" json:"action_sets,omitempty"`
+	ActionSets []string `protobuf:"bytes,17,rep,name=action_sets,json=actionSets,proto3" json:"action_sets,omitempty"`
+	// The name of a condition. The grant and its delegations allow only the checks for which it holds.
+	Condition     string `protobuf:"bytes,18,opt,name=condition,proto3" json:"condition,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -267,6 +269,13 @@ func (x *GrantRequest) GetActionSets() []string {
 	return nil
 }
 
+func (x *GrantRequest) GetCondition() string {
+	if x != nil {
+		return x.Condition
+	}
+	return ""
+}
+
 type DelegateRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	OperationId string                 `protobuf:"bytes,1,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
@@ -283,7 +292,9 @@ type DelegateRequest struct {
 	// A stored group, in place of subject.
 	Group string `protobuf:"bytes,16,opt,name=group,proto3" json:"group,omitempty"`
 	// Beside or in place of actions. The grant gets the present actions of these sets, and never more.
-	ActionSets    []string `protobuf:"bytes,17,rep,name=action_sets,json=actionSets,proto3" json:"action_sets,omitempty"`
+	ActionSets []string `protobuf:"bytes,17,rep,name=action_sets,json=actionSets,proto3" json:"action_sets,omitempty"`
+	// The name of a condition, which applies in addition to those of the parent.
+	Condition     string `protobuf:"bytes,18,opt,name=condition,proto3" json:"condition,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -400,6 +411,13 @@ func (x *DelegateRequest) GetActionSets() []string {
 		return x.ActionSets
 	}
 	return nil
+}
+
+func (x *DelegateRequest) GetCondition() string {
+	if x != nil {
+		return x.Condition
+	}
+	return ""
 }
 
 // RenewRequest moves the end of a grant or a membership, which keeps its ID, to a later time.
@@ -1405,6 +1423,8 @@ type Write struct {
 	//	*Write_RecordImport
 	//	*Write_PutDenyRule
 	//	*Write_DeleteDenyRule
+	//	*Write_PutCondition
+	//	*Write_DeleteCondition
 	//	*Write_MigrateDelegations
 	Operation     isWrite_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
@@ -1880,6 +1900,24 @@ func (x *Write) GetDeleteDenyRule() *DeleteDenyRuleRequest {
 	return nil
 }
 
+func (x *Write) GetPutCondition() *PutConditionRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*Write_PutCondition); ok {
+			return x.PutCondition
+		}
+	}
+	return nil
+}
+
+func (x *Write) GetDeleteCondition() *DeleteConditionRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*Write_DeleteCondition); ok {
+			return x.DeleteCondition
+		}
+	}
+	return nil
+}
+
 func (x *Write) GetMigrateDelegations() *MigrateDelegationsRequest {
 	if x != nil {
 		if x, ok := x.Operation.(*Write_MigrateDelegations); ok {
@@ -2085,6 +2123,14 @@ type Write_DeleteDenyRule struct {
 	DeleteDenyRule *DeleteDenyRuleRequest `protobuf:"bytes,81,opt,name=delete_deny_rule,json=deleteDenyRule,proto3,oneof"`
 }
 
+type Write_PutCondition struct {
+	PutCondition *PutConditionRequest `protobuf:"bytes,82,opt,name=put_condition,json=putCondition,proto3,oneof"`
+}
+
+type Write_DeleteCondition struct {
+	DeleteCondition *DeleteConditionRequest `protobuf:"bytes,83,opt,name=delete_condition,json=deleteCondition,proto3,oneof"`
+}
+
 type Write_MigrateDelegations struct {
 	MigrateDelegations *MigrateDelegationsRequest `protobuf:"bytes,36,opt,name=migrate_delegations,json=migrateDelegations,proto3,oneof"`
 }
@@ -2184,6 +2230,10 @@ func (*Write_RecordImport) isWrite_Operation() {}
 func (*Write_PutDenyRule) isWrite_Operation() {}
 
 func (*Write_DeleteDenyRule) isWrite_Operation() {}
+
+func (*Write_PutCondition) isWrite_Operation() {}
+
+func (*Write_DeleteCondition) isWrite_Operation() {}
 
 func (*Write_MigrateDelegations) isWrite_Operation() {}
 
@@ -2701,7 +2751,7 @@ var File_grantd_v1_write_proto protoreflect.FileDescriptor
 
 const file_grantd_v1_write_proto_rawDesc = "" +
 	"\n" +
-	"\x15grantd/v1/write.proto\x12\tgrantd.v1\x1a google/protobuf/descriptor.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17grantd/v1/cluster.proto\x1a\x19grantd/v1/directory.proto\x1a\x19grantd/v1/elevation.proto\x1a\x15grantd/v1/group.proto\x1a\x15grantd/v1/model.proto\x1a\x16grantd/v1/person.proto\x1a\x16grantd/v1/policy.proto\x1a\x15grantd/v1/quota.proto\"\xdf\x03\n" +
+	"\x15grantd/v1/write.proto\x12\tgrantd.v1\x1a google/protobuf/descriptor.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17grantd/v1/cluster.proto\x1a\x19grantd/v1/directory.proto\x1a\x19grantd/v1/elevation.proto\x1a\x15grantd/v1/group.proto\x1a\x15grantd/v1/model.proto\x1a\x16grantd/v1/person.proto\x1a\x16grantd/v1/policy.proto\x1a\x15grantd/v1/quota.proto\"\xfd\x03\n" +
 	"\fGrantRequest\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x1a\n" +
@@ -2717,7 +2767,8 @@ const file_grantd_v1_write_proto_rawDesc = "" +
 	"\x0eimport_options\x18\x0f \x01(\v2\x18.grantd.v1.ImportOptionsR\rimportOptions\x12\x14\n" +
 	"\x05group\x18\x10 \x01(\tR\x05group\x12\x1f\n" +
 	"\vaction_sets\x18\x11 \x03(\tR\n" +
-	"actionSets\"\xc9\x03\n" +
+	"actionSets\x12\x1c\n" +
+	"\tcondition\x18\x12 \x01(\tR\tcondition\"\xe7\x03\n" +
 	"\x0fDelegateRequest\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x1a\n" +
@@ -2734,7 +2785,8 @@ const file_grantd_v1_write_proto_rawDesc = "" +
 	" \x01(\tR\rparentGrantId\x12\x14\n" +
 	"\x05group\x18\x10 \x01(\tR\x05group\x12\x1f\n" +
 	"\vaction_sets\x18\x11 \x03(\tR\n" +
-	"actionSets\"\xf1\x01\n" +
+	"actionSets\x12\x1c\n" +
+	"\tcondition\x18\x12 \x01(\tR\tcondition\"\xf1\x01\n" +
 	"\fRenewRequest\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12\x19\n" +
 	"\bgrant_id\x18\x02 \x01(\tR\agrantId\x12#\n" +
@@ -2817,7 +2869,7 @@ const file_grantd_v1_write_proto_rawDesc = "" +
 	"\x05Audit\x12\x15\n" +
 	"\x11AUDIT_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aROUTINE\x10\x01\x12\f\n" +
-	"\bSECURITY\x10\x02\"\xd2 \n" +
+	"\bSECURITY\x10\x02\"\x81\"\n" +
 	"\x05Write\x12;\n" +
 	"\x05grant\x18\x01 \x01(\v2\x17.grantd.v1.GrantRequestB\n" +
 	"\xa2\x9f\x19\x06\b\x01\x10\x01\x18\x01H\x00R\x05grant\x12D\n" +
@@ -2919,7 +2971,11 @@ const file_grantd_v1_write_proto_rawDesc = "" +
 	"\rput_deny_rule\x18P \x01(\v2\x1d.grantd.v1.PutDenyRuleRequestB\n" +
 	"\xa2\x9f\x19\x06\b\x01\x10\x02\x18\x05H\x00R\vputDenyRule\x12X\n" +
 	"\x10delete_deny_rule\x18Q \x01(\v2 .grantd.v1.DeleteDenyRuleRequestB\n" +
-	"\xa2\x9f\x19\x06\b\x01\x10\x02\x18\x05H\x00R\x0edeleteDenyRule\x12c\n" +
+	"\xa2\x9f\x19\x06\b\x01\x10\x02\x18\x05H\x00R\x0edeleteDenyRule\x12Q\n" +
+	"\rput_condition\x18R \x01(\v2\x1e.grantd.v1.PutConditionRequestB\n" +
+	"\xa2\x9f\x19\x06\b\x01\x10\x02\x18\x05H\x00R\fputCondition\x12Z\n" +
+	"\x10delete_condition\x18S \x01(\v2!.grantd.v1.DeleteConditionRequestB\n" +
+	"\xa2\x9f\x19\x06\b\x02\x10\x02\x18\x05H\x00R\x0fdeleteCondition\x12c\n" +
 	"\x13migrate_delegations\x18$ \x01(\v2$.grantd.v1.MigrateDelegationsRequestB\n" +
 	"\xa2\x9f\x19\x06\b\x03\x10\x01\x18\x05H\x00R\x12migrateDelegationsB\v\n" +
 	"\toperation\"\xb3\x03\n" +
@@ -3034,14 +3090,16 @@ var file_grantd_v1_write_proto_goTypes = []any{
 	(*ConfirmPersonRequest)(nil),         // 53: grantd.v1.ConfirmPersonRequest
 	(*PutDenyRuleRequest)(nil),           // 54: grantd.v1.PutDenyRuleRequest
 	(*DeleteDenyRuleRequest)(nil),        // 55: grantd.v1.DeleteDenyRuleRequest
-	(*MigrateDelegationsRequest)(nil),    // 56: grantd.v1.MigrateDelegationsRequest
-	(*Grant)(nil),                        // 57: grantd.v1.Grant
-	(*Error)(nil),                        // 58: grantd.v1.Error
-	(*Entitlement)(nil),                  // 59: grantd.v1.Entitlement
-	(*AccessRequest)(nil),                // 60: grantd.v1.AccessRequest
-	(*Membership)(nil),                   // 61: grantd.v1.Membership
-	(*DenyRule)(nil),                     // 62: grantd.v1.DenyRule
-	(*descriptorpb.FieldOptions)(nil),    // 63: google.protobuf.FieldOptions
+	(*PutConditionRequest)(nil),          // 56: grantd.v1.PutConditionRequest
+	(*DeleteConditionRequest)(nil),       // 57: grantd.v1.DeleteConditionRequest
+	(*MigrateDelegationsRequest)(nil),    // 58: grantd.v1.MigrateDelegationsRequest
+	(*Grant)(nil),                        // 59: grantd.v1.Grant
+	(*Error)(nil),                        // 60: grantd.v1.Error
+	(*Entitlement)(nil),                  // 61: grantd.v1.Entitlement
+	(*AccessRequest)(nil),                // 62: grantd.v1.AccessRequest
+	(*Membership)(nil),                   // 63: grantd.v1.Membership
+	(*DenyRule)(nil),                     // 64: grantd.v1.DenyRule
+	(*descriptorpb.FieldOptions)(nil),    // 65: google.protobuf.FieldOptions
 }
 var file_grantd_v1_write_proto_depIdxs = []int32{
 	25, // 0: grantd.v1.GrantRequest.ttl:type_name -> google.protobuf.Duration
@@ -3115,25 +3173,27 @@ var file_grantd_v1_write_proto_depIdxs = []int32{
 	5,  // 68: grantd.v1.Write.record_import:type_name -> grantd.v1.RecordImportRequest
 	54, // 69: grantd.v1.Write.put_deny_rule:type_name -> grantd.v1.PutDenyRuleRequest
 	55, // 70: grantd.v1.Write.delete_deny_rule:type_name -> grantd.v1.DeleteDenyRuleRequest
-	56, // 71: grantd.v1.Write.migrate_delegations:type_name -> grantd.v1.MigrateDelegationsRequest
-	57, // 72: grantd.v1.WriteResult.grant:type_name -> grantd.v1.Grant
-	26, // 73: grantd.v1.WriteResult.time_floor:type_name -> google.protobuf.Timestamp
-	58, // 74: grantd.v1.WriteResult.error:type_name -> grantd.v1.Error
-	59, // 75: grantd.v1.WriteResult.entitlement:type_name -> grantd.v1.Entitlement
-	60, // 76: grantd.v1.WriteResult.request:type_name -> grantd.v1.AccessRequest
-	19, // 77: grantd.v1.WriteResult.removal:type_name -> grantd.v1.Removal
-	61, // 78: grantd.v1.WriteResult.membership:type_name -> grantd.v1.Membership
-	62, // 79: grantd.v1.WriteResult.deny_rule:type_name -> grantd.v1.DenyRule
-	17, // 80: grantd.v1.BatchWriteRequest.writes:type_name -> grantd.v1.Write
-	18, // 81: grantd.v1.BatchWriteResponse.results:type_name -> grantd.v1.WriteResult
-	24, // 82: grantd.v1.RecordAuthorityScopesRequest.scopes:type_name -> grantd.v1.AuthorityScope
-	63, // 83: grantd.v1.declaration:extendee -> google.protobuf.FieldOptions
-	16, // 84: grantd.v1.declaration:type_name -> grantd.v1.WriteDeclaration
-	85, // [85:85] is the sub-list for method output_type
-	85, // [85:85] is the sub-list for method input_type
-	84, // [84:85] is the sub-list for extension type_name
-	83, // [83:84] is the sub-list for extension extendee
-	0,  // [0:83] is the sub-list for field type_name
+	56, // 71: grantd.v1.Write.put_condition:type_name -> grantd.v1.PutConditionRequest
+	57, // 72: grantd.v1.Write.delete_condition:type_name -> grantd.v1.DeleteConditionRequest
+	58, // 73: grantd.v1.Write.migrate_delegations:type_name -> grantd.v1.MigrateDelegationsRequest
+	59, // 74: grantd.v1.WriteResult.grant:type_name -> grantd.v1.Grant
+	26, // 75: grantd.v1.WriteResult.time_floor:type_name -> google.protobuf.Timestamp
+	60, // 76: grantd.v1.WriteResult.error:type_name -> grantd.v1.Error
+	61, // 77: grantd.v1.WriteResult.entitlement:type_name -> grantd.v1.Entitlement
+	62, // 78: grantd.v1.WriteResult.request:type_name -> grantd.v1.AccessRequest
+	19, // 79: grantd.v1.WriteResult.removal:type_name -> grantd.v1.Removal
+	63, // 80: grantd.v1.WriteResult.membership:type_name -> grantd.v1.Membership
+	64, // 81: grantd.v1.WriteResult.deny_rule:type_name -> grantd.v1.DenyRule
+	17, // 82: grantd.v1.BatchWriteRequest.writes:type_name -> grantd.v1.Write
+	18, // 83: grantd.v1.BatchWriteResponse.results:type_name -> grantd.v1.WriteResult
+	24, // 84: grantd.v1.RecordAuthorityScopesRequest.scopes:type_name -> grantd.v1.AuthorityScope
+	65, // 85: grantd.v1.declaration:extendee -> google.protobuf.FieldOptions
+	16, // 86: grantd.v1.declaration:type_name -> grantd.v1.WriteDeclaration
+	87, // [87:87] is the sub-list for method output_type
+	87, // [87:87] is the sub-list for method input_type
+	86, // [86:87] is the sub-list for extension type_name
+	85, // [85:86] is the sub-list for extension extendee
+	0,  // [0:85] is the sub-list for field type_name
 }
 
 func init() { file_grantd_v1_write_proto_init() }
@@ -3198,6 +3258,8 @@ func file_grantd_v1_write_proto_init() {
 		(*Write_RecordImport)(nil),
 		(*Write_PutDenyRule)(nil),
 		(*Write_DeleteDenyRule)(nil),
+		(*Write_PutCondition)(nil),
+		(*Write_DeleteCondition)(nil),
 		(*Write_MigrateDelegations)(nil),
 	}
 	type x struct{}

@@ -144,10 +144,11 @@ func (b *backend) repeatBatch(ctx context.Context, checks []protocol.Check) {
 
 // newQuery copies the strings, because a hedge can outlive the request's buffer.
 func newQuery(check *protocol.Check) client.Query {
-	query := &check.Query
-	return client.Query{
-		Subject: strings.Clone(query.Subject), Action: strings.Clone(query.Action), Resource: strings.Clone(query.Resource), Quorum: check.Quorum,
+	query := check.Query
+	for _, text := range query.ListTexts() {
+		*text = strings.Clone(*text)
 	}
+	return client.Query{Subject: query.Subject, Action: query.Action, Resource: query.Resource, Context: query.Context, Quorum: check.Quorum}
 }
 
 func storeResult(check *protocol.Check, decision *client.Decision, err error) {

@@ -28,6 +28,7 @@ func addQueryFlags(command *cobra.Command) *client.Query {
 	flags.StringVar(&query.Subject, "subject", "", "the `subject` that acts")
 	addSingleActionFlag(command, &query.Action)
 	flags.StringVar(&query.Resource, "resource", "", "one exact `path`")
+	addContextFlag(command, func(parsed client.CheckContext) { query.Context = parsed })
 	flags.BoolVar(&query.Quorum, "quorum", false, "confirm the answer with a quorum round instead of a lease")
 	bindOperands(command, "subject", "action", "resource")
 	return query

@@ -105,9 +105,9 @@ func (t *table) addDenyRuleFields(rule *pb.DenyRule) {
 	t.addField("Changed at index", formatIndex(rule.GetChangedIndex()))
 }
 
-// formatRestrictedResource returns the pattern of found, and what deny rules exclude from it.
+// formatRestrictedResource returns the pattern of found, its conditions, and what deny rules exclude from it.
 func formatRestrictedResource(found *pb.Access) string {
-	parts := []string{found.GetResource()}
+	parts := []string{found.GetResource() + formatConditions(found.GetConditions()...)}
 	for _, exclusion := range found.GetExclusions() {
 		parts = append(parts, fmt.Sprintf("(except %s on %s)", strings.Join(exclusion.GetActions(), ","), exclusion.GetResource()))
 	}

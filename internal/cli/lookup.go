@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/client"
 	"polaris.example/grantd/internal/model"
 )
 
@@ -23,9 +24,11 @@ func newListSubjectsCommand() *cobra.Command {
 	flags.StringVar(&request.Resource, "resource", "", "one exact `path`")
 	flags.StringVar(&request.SubjectPrefix, "subject-prefix", "", "only subjects that start with this `text`")
 	addAllGrantsFlag(command, &request.AllGrants)
+	addContextFlag(command, func(parsed client.CheckContext) { request.Context = parsed.ToProto() })
 	bindLookupOperands(command, "action", "resource")
 	return newClientCommand(command, func(ctx context.Context, s *session) error {
-		return printAccesses(s.printer, "subjects", s.client.ListAllSubjects(ctx, request), request.AllGrants)
+		pages := walkLookupPages(ctx, command, s.client.ListSubjects, request, &request.PageToken)
+		return printAccesses(s.printer, "subjects", walkAccesses(pages, (*pb.ListSubjectsResponse).GetSubjects), request.AllGrants)
 	})
 }
 
@@ -40,9 +43,11 @@ func newListResourcesCommand() *cobra.Command {
 	addSingleActionFlag(command, &request.Action)
 	flags.StringVar(&request.Within, "within", "", "only patterns that have a path in common with this `pattern`")
 	addAllGrantsFlag(command, &request.AllGrants)
+	addContextFlag(command, func(parsed client.CheckContext) { request.Context = parsed.ToProto() })
 	bindLookupOperands(command, "subject", "action")
 	return newClientCommand(command, func(ctx context.Context, s *session) error {
-		return printAccesses(s.printer, "resources", s.client.ListAllResources(ctx, request), request.AllGrants)
+		pages := walkLookupPages(ctx, command, s.client.ListResources, request, &request.PageToken)
+		return printAccesses(s.printer, "resources", walkAccesses(pages, (*pb.ListResourcesResponse).GetResources), request.AllGrants)
 	})
 }
 
@@ -51,15 +56,15 @@ func newListActionsCommand() *cobra.Command {
 	request, flags := &pb.ListActionsRequest{PageSize: listPageSize}, command.Flags()
 	flags.StringVar(&request.Subject, "subject", "", "the `subject` that acts")
 	flags.StringVar(&request.Resource, "resource", "", "one exact `path`")
+	addContextFlag(command, func(parsed client.CheckContext) { request.Context = parsed.ToProto() })
 	bindOperands(command, "subject", "resource")
 	return newClientCommand(command, func(ctx context.Context, s *session) error {
 		response := &pb.ListActionsResponse{}
-		for isFirstPage := true; isFirstPage || request.PageToken != ""; isFirstPage = false {
-			page, err := s.client.ListActions(ctx, request)
+		for page, err := range walkLookupPages(ctx, command, s.client.ListActions, request, &request.PageToken) {
 			if err != nil {
 				return err
 			}
-			response.Actions, request.PageToken = append(response.Actions, page.Actions...), page.NextPageToken
+			response.Actions, response.ContextMissing = append(response.Actions, page.Actions...), page.ContextMissing
 			response.DeniedActions = model.CanonicalizeActions(append(response.DeniedActions, page.DeniedActions...))
 		}
 		return s.printResult(response, func(t *table) {

@@ -144,6 +144,8 @@ func (t *table) addGrantFields(grant *pb.Grant) {
 	t.addField("Group", grant.GetGroup())
 	t.addField("Actions", formatGrantActions(grant))
 	t.addField("Resource", grant.GetResource())
+	t.addField("Condition", grant.GetCondition())
+	t.addField("Inherited conditions", strings.Join(grant.GetInheritedConditions(), ","))
 	t.addField("Not before", formatTimestamp(grant.GetNotBefore()))
 	t.addField("Expires at", formatTimestamp(grant.GetExpiresAt()))
 	t.addField("Parent", grant.GetParentGrantId())
@@ -163,7 +165,8 @@ func (t *table) addGrantHeader() {
 
 func (t *table) addGrantRow(grant *pb.Grant) {
 	t.addRow(grant.GetGrantId(), formatGrantee(grant.GetSubject(), grant.GetGroup()),
-		formatGrantActions(grant), grant.GetResource(),
+		formatGrantActions(grant),
+		grant.GetResource()+formatConditions(append([]string{grant.GetCondition()}, grant.GetInheritedConditions()...)...),
 		formatTimestamp(grant.GetExpiresAt()), formatBool(grant.GetRevokedIndex() != 0), grant.GetParentGrantId())
 }
 

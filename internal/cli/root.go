@@ -14,7 +14,7 @@ func newRootCommand() *cobra.Command {
 	}
 	addCommandGroup(root, "Permissions:",
 		newGrantCommand(), newDelegateCommand(), newRenewCommand(), newRevokeCommand(), newRevokeSubjectCommand(),
-		newStoredGroupCommand(), newActionSetCommand(), newDenyRuleCommand(), newBatchCommand(), newImportCommand(),
+		newStoredGroupCommand(), newActionSetCommand(), newDenyRuleCommand(), newConditionCommand(), newBatchCommand(), newImportCommand(),
 		newCheckCommand(), newExecCommand(), newSuperviseCommand(), newAdmitCommand(), newExplainCommand(), newGetCommand(), newListCommand(),
 		newListSubjectsCommand(), newListResourcesCommand(), newListActionsCommand(), newOperationIDCommand(),
 	)

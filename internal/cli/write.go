@@ -92,8 +92,8 @@ const resourcePatternUsage = "an exact `path`, a/*/c for any one segment, a/b/**
 
 // grantFlags are the flags that grant and delegate share.
 type grantFlags struct {
-	operationID, subject, group, resource, reason string
-	actions, actionSets                           []string
+	operationID, subject, group, resource, condition, reason string
+	actions, actionSets                                      []string
 	*endFlags
 	notBefore       timeValue
 	delegationDepth uint32
@@ -102,7 +102,8 @@ type grantFlags struct {
 func addGrantFlags(command *cobra.Command) *grantFlags {
 	f, flags := &grantFlags{}, command.Flags()
 	flags.StringVar(&f.subject, "subject", "", "the `subject` that receives the grant")
-	flags.StringVar(&f.group, "group", "", "the `name` of a group that receives the grant, in place of SUBJECT")
+	flags.StringVar(&f.group, "group", "", "the `name` of a group that receives the grant, or * for everyone, in place of SUBJECT")
+	flags.StringVar(&f.condition, "condition", "", "the `name` of a condition that must hold for the grant and its delegations")
 	addActionSetsFlag(command, &f.actionSets)
 	addActionsFlag(command, &f.actions, "comma-separated `actions`, or * for all; repeatable")
 	flags.StringVar(&f.resource, "resource", "", resourcePatternUsage)
@@ -130,7 +131,7 @@ func newGrantCommand() *cobra.Command {
 		request := &pb.GrantRequest{
 			OperationId: f.operationID, Subject: f.subject, Resource: f.resource, Actions: f.actions, Reason: f.reason,
 			Ttl: f.ttl.toProto(), ExpiresAt: f.expiresAt.timestamp, NotBefore: f.notBefore.timestamp, DelegationDepth: f.delegationDepth,
-			Group: f.group, ActionSets: f.actionSets,
+			Group: f.group, ActionSets: f.actionSets, Condition: f.condition,
 		}
 		defer func() { f.operationID = request.GetOperationId() }()
 		return c.Grant(ctx, request)
@@ -151,7 +152,7 @@ func newDelegateCommand() *cobra.Command {
 		request := &pb.DelegateRequest{
 			OperationId: f.operationID, Subject: f.subject, Resource: f.resource, Actions: f.actions, Reason: f.reason,
 			Ttl: f.ttl.toProto(), ExpiresAt: f.expiresAt.timestamp, NotBefore: f.notBefore.timestamp, DelegationDepth: f.delegationDepth,
-			Group: f.group, ActionSets: f.actionSets,
+			Group: f.group, ActionSets: f.actionSets, Condition: f.condition,
 			ParentGrantId: *parent,
 		}
 		defer func() { f.operationID = request.GetOperationId() }()

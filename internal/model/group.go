@@ -8,6 +8,8 @@ const (
 	// MaxDirectGroups is the highest number of groups that one subject or group is a direct member of.
 	MaxDirectGroups = 4096
 
+	// EveryoneGroup is the built-in group of all subjects. Only a grant can name it.
+	EveryoneGroup = "*"
 	// groupKeyPrefix is a control character, which no subject has.
 	groupKeyPrefix = "\x01"
 )

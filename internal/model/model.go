@@ -3,10 +3,12 @@
 package model
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/model/apierror"
 )
 
 // RetryWindow is how long a grant exists after its expiry, measured on the time floor.
@@ -22,7 +24,27 @@ const reclaimDelay = time.Minute
 func GetReclaimTime(floor Time) Time { return floor.Add(-RetryWindow - reclaimDelay) }
 
 // Query asks whether Subject may perform Action on the exact path Resource.
-type Query struct{ Subject, Action, Resource string }
+type Query struct {
+	Subject, Action, Resource string
+	Context                   Context
+}
+
+// GetTextBytes returns the memory that the fields of q refer to.
+func (q *Query) GetTextBytes() int {
+	return len(q.Subject) + len(q.Action) + len(q.Resource) + len(q.Context.encoded)
+}
+
+// ListTexts returns the strings of q, so that the caller can move them to other memory.
+func (q *Query) ListTexts() [4]*string {
+	return [...]*string{&q.Subject, &q.Action, &q.Resource, &q.Context.encoded}
+}
+
+// NewQuery converts and validates request.
+func NewQuery(request *pb.CheckRequest) (Query, *apierror.Error) {
+	checkContext, failure := NewContext(request.GetContext())
+	query := Query{Subject: request.GetSubject(), Action: request.GetAction(), Resource: request.GetResource(), Context: checkContext}
+	return query, cmp.Or(ValidateQuery(query), failure)
+}
 
 // QueryGroupSize is the number of queries whose cache misses the check index overlaps.
 const QueryGroupSize = 32
@@ -99,7 +121,8 @@ func EvaluateValidity(notBefore, expiresAt Time, interval Interval) pb.Reason {
 }
 
 var reasonsByPrecedence = []pb.Reason{
-	pb.Reason_ALLOWED, pb.Reason_VALIDITY_UNCERTAIN, pb.Reason_NOT_YET_VALID, pb.Reason_EXPIRED, pb.Reason_REVOKED, pb.Reason_NO_GRANT,
+	pb.Reason_ALLOWED, pb.Reason_VALIDITY_UNCERTAIN, pb.Reason_CONTEXT_MISSING, pb.Reason_CONDITION_FAILED,
+	pb.Reason_NOT_YET_VALID, pb.Reason_EXPIRED, pb.Reason_REVOKED, pb.Reason_NO_GRANT,
 }
 
 // CompareReasons orders reasons from the nearest to an allow to the farthest. A path answers with its farthest link.

@@ -64,8 +64,8 @@ func TestValidationErrorsNameTheCause(t *testing.T) {
 		{ValidateActions("actions", nil), invalid, "at least one action"},
 		{ValidateActions("actions", []string{"read", ""}), invalid, "actions[1]: must not be empty"},
 		{ValidateActions("actions", slices.Repeat([]string{"a"}, 65)), limit, "the limit is 64 actions"},
-		{ValidateQuery(Query{"s", "*", "a"}), invalid, `action: "*" is valid only in a grant`},
-		{ValidateQuery(Query{"s", "read", "a/**"}), invalid, "expected one exact path"},
+		{ValidateQuery(Query{Subject: "s", Action: "*", Resource: "a"}), invalid, `action: "*" is valid only in a grant`},
+		{ValidateQuery(Query{Subject: "s", Action: "read", Resource: "a/**"}), invalid, "expected one exact path"},
 	} {
 		if test.err == nil || test.err.Reason != test.reason || !strings.Contains(test.err.Message, test.message) {
 			t.Errorf("got %v, expected %s with %q", test.err, test.reason, test.message)

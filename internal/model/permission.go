@@ -12,6 +12,8 @@ type Permission struct {
 	// A delegation with RequestedActionSets, and its descendants, allow only the Actions
 	// that are in RequestedActions, or have been in one of those sets since its creation.
 	RequestedActions, RequestedActionSets []string
+	// Condition, unless empty, names a condition that restricts the grant and its descendants.
+	Condition string
 }
 
 // GetPattern returns the resources that p covers.

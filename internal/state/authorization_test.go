@@ -101,6 +101,11 @@ var operationTests = []struct {
 		f.RunWrite("admin", `put_deny_rule {name: "x" resource: "x" actions: "x" ttl {seconds: 900000}}`)
 		return f.ParseWrite(`delete_deny_rule {name: "x"}`)
 	}, []string{"admin"}, true, false},
+	{"put condition", newGroupWriter(`put_condition {name: "x" expression: "true"}`), []string{"admin"}, true, false},
+	{"delete condition", func(f *statetest.Fixture, _ *pb.Grant) *pb.Write {
+		f.RunWrite("admin", `put_condition {name: "x" expression: "true"}`)
+		return f.ParseWrite(`delete_condition {name: "x"}`)
+	}, []string{"admin"}, false, true},
 	{"migrate delegations", newGroupWriter(`migrate_delegations {last: true}`), []string{"admin"}, false, false},
 	{"suspend", func(f *statetest.Fixture, _ *pb.Grant) *pb.Write { return f.NewSuspension("bob") }, []string{"admin"}, false, true},
 	{"reinstate", func(f *statetest.Fixture, _ *pb.Grant) *pb.Write {

@@ -39,6 +39,7 @@ var boundedReads = []boundedRead{
 	{"GetRequest", "user1", `request_id: "REQUEST0"`, pointReadStepCount},
 	{"ListActionSets", "job", ``, pageReadStepCount},
 	{"ListActions", "grantee", `subject: "grantee" resource: "docs/a"`, searchReadStepCount},
+	{"ListConditions", "job", ``, pageReadStepCount},
 	{"ListDenyRules", "admin", ``, pageReadStepCount},
 	{"ListDirectoryEntries", "scim", `kind: GROUP`, pageReadStepCount},
 	{"FindRetries", "admin", `writes {revoke {operation_id: "01941f29-7c00-7a3b-9c4d-5e6f708192a3"}}`, 100},

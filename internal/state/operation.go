@@ -14,6 +14,7 @@ import (
 	"polaris.example/grantd/internal/state/writes/accesscontrol"
 	"polaris.example/grantd/internal/state/writes/actionsets"
 	"polaris.example/grantd/internal/state/writes/cluster"
+	"polaris.example/grantd/internal/state/writes/conditions"
 	"polaris.example/grantd/internal/state/writes/denyrules"
 	"polaris.example/grantd/internal/state/writes/elevation"
 	"polaris.example/grantd/internal/state/writes/grants"
@@ -121,6 +122,10 @@ func newOperation(write *pb.Write) execution.Operation {
 		return denyrules.NewPutDenyRule(request.PutDenyRule)
 	case *pb.Write_DeleteDenyRule:
 		return denyrules.NewDeleteDenyRule(request.DeleteDenyRule)
+	case *pb.Write_PutCondition:
+		return conditions.NewPutCondition(request.PutCondition)
+	case *pb.Write_DeleteCondition:
+		return conditions.NewDeleteCondition(request.DeleteCondition)
 	case *pb.Write_DeleteActionSet:
 		return actionsets.NewDeleteActionSet(request.DeleteActionSet)
 	default:

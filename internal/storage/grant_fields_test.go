@@ -36,7 +36,7 @@ var (
 	fieldsOutsideAPI = slices.Concat(internalFields, []string{"BreakGlass"})
 	// An audit event has these fields in its write, its caller or its log index. PathKeys follows from the audited memberships.
 	fieldsOutsideChanges = slices.Concat(internalFields,
-		[]string{"NotBeforeUnixNanos", "DelegationDepth", "Issuer", "Reason", "RevokedIndex", "PathKeys"})
+		[]string{"NotBeforeUnixNanos", "DelegationDepth", "Issuer", "Reason", "RevokedIndex", "PathKeys", "InheritedConditions"})
 )
 
 // grantHistory is a disk whose grants together set every field of wire.StoredGrant and of the requests that create a grant.
@@ -78,12 +78,13 @@ func newGrantHistory(t *testing.T) *grantHistory {
 	const validity = ` not_before {seconds: 1799999000} expires_at {seconds: 1800003600}}`
 	h.commitWrite("admin", `add_role {subject: "auditor" role: "auditor"}`)
 	h.commitWrite("admin", `put_action_set {name: "viewer" actions: ["list", "read"]}`)
+	h.commitWrite("admin", `put_condition {name: "mfa" expression: "context.mfa"}`)
 	h.commitWrite("admin", `create_group {group: "sre"}`)
 	h.commitWrite("admin", `add_member {group: "sre" subject: "alice"`+validity)
 	root := h.commitWrite("admin", `grant {group: "sre" resource: "docs/*/drafts/**" actions: ["delete", "write"] action_sets: "viewer"
-		delegation_depth: 3 reason: "root" import_options {}`+validity).Grant
+		delegation_depth: 3 reason: "root" condition: "mfa" import_options {}`+validity).Grant
 	child := h.commitWrite("alice", `delegate {parent_grant_id: %q subject: "bob" resource: "docs/*/drafts/a" actions: "write"
-		action_sets: "viewer" delegation_depth: 1 reason: "delegation"`+validity, root.GrantId).Grant
+		action_sets: "viewer" delegation_depth: 1 reason: "delegation" condition: "mfa"`+validity, root.GrantId).Grant
 	revoked := h.commitWrite("bob", `delegate {parent_grant_id: %q subject: "carol" resource: "docs/a/drafts/a" actions: "read"
 		ttl {seconds: 60}}`, child.GrantId).Grant
 	h.commitWrite("bob", `revoke {grant_id: %q reason: "revocation"}`, revoked.GrantId)

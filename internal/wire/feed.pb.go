@@ -446,6 +446,7 @@ type IndexChange struct {
 	//	*IndexChange_LimitActions
 	//	*IndexChange_AddDenyRule
 	//	*IndexChange_EndDenyRule
+	//	*IndexChange_PutCondition
 	Kind          isIndexChange_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -578,6 +579,15 @@ func (x *IndexChange) GetEndDenyRule() *IndexDenyRule {
 	return nil
 }
 
+func (x *IndexChange) GetPutCondition() *IndexCondition {
+	if x != nil {
+		if x, ok := x.Kind.(*IndexChange_PutCondition); ok {
+			return x.PutCondition
+		}
+	}
+	return nil
+}
+
 type isIndexChange_Kind interface {
 	isIndexChange_Kind()
 }
@@ -624,6 +634,10 @@ type IndexChange_EndDenyRule struct {
 	EndDenyRule *IndexDenyRule `protobuf:"bytes,10,opt,name=end_deny_rule,json=endDenyRule,proto3,oneof"`
 }
 
+type IndexChange_PutCondition struct {
+	PutCondition *IndexCondition `protobuf:"bytes,11,opt,name=put_condition,json=putCondition,proto3,oneof"`
+}
+
 func (*IndexChange_Add) isIndexChange_Kind() {}
 
 func (*IndexChange_Revoke) isIndexChange_Kind() {}
@@ -644,6 +658,85 @@ func (*IndexChange_AddDenyRule) isIndexChange_Kind() {}
 
 func (*IndexChange_EndDenyRule) isIndexChange_Kind() {}
 
+func (*IndexChange_PutCondition) isIndexChange_Kind() {}
+
+// IndexCondition is a model.Condition.
+type IndexCondition struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Name           string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Expression     string                 `protobuf:"bytes,2,opt,name=expression,proto3" json:"expression,omitempty"`
+	RequiredGroups []string               `protobuf:"bytes,3,rep,name=required_groups,json=requiredGroups,proto3" json:"required_groups,omitempty"`
+	IsDeleted      bool                   `protobuf:"varint,4,opt,name=is_deleted,json=isDeleted,proto3" json:"is_deleted,omitempty"`
+	Index          uint64                 `protobuf:"varint,5,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *IndexCondition) Reset() {
+	*x = IndexCondition{}
+	mi := &file_grantd_wire_v1_feed_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IndexCondition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IndexCondition) ProtoMessage() {}
+
+func (x *IndexCondition) ProtoReflect() protoreflect.Message {
+	mi := &file_grantd_wire_v1_feed_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IndexCondition.ProtoReflect.Descriptor instead.
+func (*IndexCondition) Descriptor() ([]byte, []int) {
+	return file_grantd_wire_v1_feed_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *IndexCondition) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *IndexCondition) GetExpression() string {
+	if x != nil {
+		return x.Expression
+	}
+	return ""
+}
+
+func (x *IndexCondition) GetRequiredGroups() []string {
+	if x != nil {
+		return x.RequiredGroups
+	}
+	return nil
+}
+
+func (x *IndexCondition) GetIsDeleted() bool {
+	if x != nil {
+		return x.IsDeleted
+	}
+	return false
+}
+
+func (x *IndexCondition) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 // IndexDenyRule is a model.DenyRule.
 type IndexDenyRule struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
@@ -660,7 +753,7 @@ type IndexDenyRule struct {
 
 func (x *IndexDenyRule) Reset() {
 	*x = IndexDenyRule{}
-	mi := &file_grantd_wire_v1_feed_proto_msgTypes[7]
+	mi := &file_grantd_wire_v1_feed_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -672,7 +765,7 @@ func (x *IndexDenyRule) String() string {
 func (*IndexDenyRule) ProtoMessage() {}
 
 func (x *IndexDenyRule) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_feed_proto_msgTypes[7]
+	mi := &file_grantd_wire_v1_feed_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -685,7 +778,7 @@ func (x *IndexDenyRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexDenyRule.ProtoReflect.Descriptor instead.
 func (*IndexDenyRule) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_feed_proto_rawDescGZIP(), []int{7}
+	return file_grantd_wire_v1_feed_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *IndexDenyRule) GetName() string {
@@ -751,7 +844,7 @@ type IndexActionLimit struct {
 
 func (x *IndexActionLimit) Reset() {
 	*x = IndexActionLimit{}
-	mi := &file_grantd_wire_v1_feed_proto_msgTypes[8]
+	mi := &file_grantd_wire_v1_feed_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -763,7 +856,7 @@ func (x *IndexActionLimit) String() string {
 func (*IndexActionLimit) ProtoMessage() {}
 
 func (x *IndexActionLimit) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_feed_proto_msgTypes[8]
+	mi := &file_grantd_wire_v1_feed_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -776,7 +869,7 @@ func (x *IndexActionLimit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexActionLimit.ProtoReflect.Descriptor instead.
 func (*IndexActionLimit) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_feed_proto_rawDescGZIP(), []int{8}
+	return file_grantd_wire_v1_feed_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *IndexActionLimit) GetId() []byte {
@@ -832,13 +925,14 @@ type IndexRecord struct {
 	Path                [][]byte               `protobuf:"bytes,13,rep,name=path,proto3" json:"path,omitempty"`
 	RequestedActions    []string               `protobuf:"bytes,14,rep,name=requested_actions,json=requestedActions,proto3" json:"requested_actions,omitempty"`
 	RequestedActionSets []string               `protobuf:"bytes,15,rep,name=requested_action_sets,json=requestedActionSets,proto3" json:"requested_action_sets,omitempty"`
+	Condition           string                 `protobuf:"bytes,16,opt,name=condition,proto3" json:"condition,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
 
 func (x *IndexRecord) Reset() {
 	*x = IndexRecord{}
-	mi := &file_grantd_wire_v1_feed_proto_msgTypes[9]
+	mi := &file_grantd_wire_v1_feed_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -850,7 +944,7 @@ func (x *IndexRecord) String() string {
 func (*IndexRecord) ProtoMessage() {}
 
 func (x *IndexRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_feed_proto_msgTypes[9]
+	mi := &file_grantd_wire_v1_feed_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -863,7 +957,7 @@ func (x *IndexRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexRecord.ProtoReflect.Descriptor instead.
 func (*IndexRecord) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_feed_proto_rawDescGZIP(), []int{9}
+	return file_grantd_wire_v1_feed_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *IndexRecord) GetId() []byte {
@@ -971,6 +1065,13 @@ func (x *IndexRecord) GetRequestedActionSets() []string {
 	return nil
 }
 
+func (x *IndexRecord) GetCondition() string {
+	if x != nil {
+		return x.Condition
+	}
+	return ""
+}
+
 type IndexRevocation struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -981,7 +1082,7 @@ type IndexRevocation struct {
 
 func (x *IndexRevocation) Reset() {
 	*x = IndexRevocation{}
-	mi := &file_grantd_wire_v1_feed_proto_msgTypes[10]
+	mi := &file_grantd_wire_v1_feed_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -993,7 +1094,7 @@ func (x *IndexRevocation) String() string {
 func (*IndexRevocation) ProtoMessage() {}
 
 func (x *IndexRevocation) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_feed_proto_msgTypes[10]
+	mi := &file_grantd_wire_v1_feed_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1006,7 +1107,7 @@ func (x *IndexRevocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexRevocation.ProtoReflect.Descriptor instead.
 func (*IndexRevocation) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_feed_proto_rawDescGZIP(), []int{10}
+	return file_grantd_wire_v1_feed_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *IndexRevocation) GetId() []byte {
@@ -1034,7 +1135,7 @@ type IndexSubjectRevocation struct {
 
 func (x *IndexSubjectRevocation) Reset() {
 	*x = IndexSubjectRevocation{}
-	mi := &file_grantd_wire_v1_feed_proto_msgTypes[11]
+	mi := &file_grantd_wire_v1_feed_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1046,7 +1147,7 @@ func (x *IndexSubjectRevocation) String() string {
 func (*IndexSubjectRevocation) ProtoMessage() {}
 
 func (x *IndexSubjectRevocation) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_feed_proto_msgTypes[11]
+	mi := &file_grantd_wire_v1_feed_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1059,7 +1160,7 @@ func (x *IndexSubjectRevocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexSubjectRevocation.ProtoReflect.Descriptor instead.
 func (*IndexSubjectRevocation) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_feed_proto_rawDescGZIP(), []int{11}
+	return file_grantd_wire_v1_feed_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *IndexSubjectRevocation) GetSubject() string {
@@ -1093,7 +1194,7 @@ type IndexSuspension struct {
 
 func (x *IndexSuspension) Reset() {
 	*x = IndexSuspension{}
-	mi := &file_grantd_wire_v1_feed_proto_msgTypes[12]
+	mi := &file_grantd_wire_v1_feed_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1105,7 +1206,7 @@ func (x *IndexSuspension) String() string {
 func (*IndexSuspension) ProtoMessage() {}
 
 func (x *IndexSuspension) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_feed_proto_msgTypes[12]
+	mi := &file_grantd_wire_v1_feed_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1118,7 +1219,7 @@ func (x *IndexSuspension) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexSuspension.ProtoReflect.Descriptor instead.
 func (*IndexSuspension) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_feed_proto_rawDescGZIP(), []int{12}
+	return file_grantd_wire_v1_feed_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *IndexSuspension) GetThroughId() []byte {
@@ -1146,7 +1247,7 @@ type IndexRenewal struct {
 
 func (x *IndexRenewal) Reset() {
 	*x = IndexRenewal{}
-	mi := &file_grantd_wire_v1_feed_proto_msgTypes[13]
+	mi := &file_grantd_wire_v1_feed_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1158,7 +1259,7 @@ func (x *IndexRenewal) String() string {
 func (*IndexRenewal) ProtoMessage() {}
 
 func (x *IndexRenewal) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_feed_proto_msgTypes[13]
+	mi := &file_grantd_wire_v1_feed_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1171,7 +1272,7 @@ func (x *IndexRenewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexRenewal.ProtoReflect.Descriptor instead.
 func (*IndexRenewal) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_feed_proto_rawDescGZIP(), []int{13}
+	return file_grantd_wire_v1_feed_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *IndexRenewal) GetId() []byte {
@@ -1207,7 +1308,7 @@ type IndexActionSet struct {
 
 func (x *IndexActionSet) Reset() {
 	*x = IndexActionSet{}
-	mi := &file_grantd_wire_v1_feed_proto_msgTypes[14]
+	mi := &file_grantd_wire_v1_feed_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1219,7 +1320,7 @@ func (x *IndexActionSet) String() string {
 func (*IndexActionSet) ProtoMessage() {}
 
 func (x *IndexActionSet) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_feed_proto_msgTypes[14]
+	mi := &file_grantd_wire_v1_feed_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1232,7 +1333,7 @@ func (x *IndexActionSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexActionSet.ProtoReflect.Descriptor instead.
 func (*IndexActionSet) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_feed_proto_rawDescGZIP(), []int{14}
+	return file_grantd_wire_v1_feed_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *IndexActionSet) GetName() string {
@@ -1300,7 +1401,7 @@ const file_grantd_wire_v1_feed_proto_rawDesc = "" +
 	"\x0ereleased_index\x18\x04 \x01(\x04R\rreleasedIndex\x12.\n" +
 	"\x13earliest_unix_nanos\x18\x05 \x01(\x10R\x11earliestUnixNanos\x12*\n" +
 	"\x11latest_unix_nanos\x18\x06 \x01(\x10R\x0flatestUnixNanos\x12<\n" +
-	"\x1bmax_final_expiry_unix_nanos\x18\a \x01(\x10R\x17maxFinalExpiryUnixNanos\"\x87\x05\n" +
+	"\x1bmax_final_expiry_unix_nanos\x18\a \x01(\x10R\x17maxFinalExpiryUnixNanos\"\xce\x05\n" +
 	"\vIndexChange\x12/\n" +
 	"\x03add\x18\x01 \x01(\v2\x1b.grantd.wire.v1.IndexRecordH\x00R\x03add\x129\n" +
 	"\x06revoke\x18\x02 \x01(\v2\x1f.grantd.wire.v1.IndexRevocationH\x00R\x06revoke\x12O\n" +
@@ -1312,8 +1413,18 @@ const file_grantd_wire_v1_feed_proto_rawDesc = "" +
 	"\rlimit_actions\x18\b \x01(\v2 .grantd.wire.v1.IndexActionLimitH\x00R\flimitActions\x12C\n" +
 	"\radd_deny_rule\x18\t \x01(\v2\x1d.grantd.wire.v1.IndexDenyRuleH\x00R\vaddDenyRule\x12C\n" +
 	"\rend_deny_rule\x18\n" +
-	" \x01(\v2\x1d.grantd.wire.v1.IndexDenyRuleH\x00R\vendDenyRuleB\x06\n" +
-	"\x04kind\"\xfa\x01\n" +
+	" \x01(\v2\x1d.grantd.wire.v1.IndexDenyRuleH\x00R\vendDenyRule\x12E\n" +
+	"\rput_condition\x18\v \x01(\v2\x1e.grantd.wire.v1.IndexConditionH\x00R\fputConditionB\x06\n" +
+	"\x04kind\"\xa2\x01\n" +
+	"\x0eIndexCondition\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1e\n" +
+	"\n" +
+	"expression\x18\x02 \x01(\tR\n" +
+	"expression\x12'\n" +
+	"\x0frequired_groups\x18\x03 \x03(\tR\x0erequiredGroups\x12\x1d\n" +
+	"\n" +
+	"is_deleted\x18\x04 \x01(\bR\tisDeleted\x12\x14\n" +
+	"\x05index\x18\x05 \x01(\x04R\x05index\"\xfa\x01\n" +
 	"\rIndexDenyRule\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bresource\x18\x02 \x01(\tR\bresource\x12\x18\n" +
@@ -1327,7 +1438,7 @@ const file_grantd_wire_v1_feed_proto_rawDesc = "" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12+\n" +
 	"\x11requested_actions\x18\x03 \x03(\tR\x10requestedActions\x122\n" +
 	"\x15requested_action_sets\x18\x04 \x03(\tR\x13requestedActionSets\x12%\n" +
-	"\x0edescendant_ids\x18\x05 \x03(\fR\rdescendantIds\"\x92\x04\n" +
+	"\x0edescendant_ids\x18\x05 \x03(\fR\rdescendantIds\"\xb0\x04\n" +
 	"\vIndexRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1b\n" +
 	"\tparent_id\x18\x02 \x01(\fR\bparentId\x12\x18\n" +
@@ -1345,7 +1456,8 @@ const file_grantd_wire_v1_feed_proto_rawDesc = "" +
 	"\tmember_of\x18\f \x01(\tR\bmemberOf\x12\x12\n" +
 	"\x04path\x18\r \x03(\fR\x04path\x12+\n" +
 	"\x11requested_actions\x18\x0e \x03(\tR\x10requestedActions\x122\n" +
-	"\x15requested_action_sets\x18\x0f \x03(\tR\x13requestedActionSets\"7\n" +
+	"\x15requested_action_sets\x18\x0f \x03(\tR\x13requestedActionSets\x12\x1c\n" +
+	"\tcondition\x18\x10 \x01(\tR\tcondition\"7\n" +
 	"\x0fIndexRevocation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"g\n" +
@@ -1380,7 +1492,7 @@ func file_grantd_wire_v1_feed_proto_rawDescGZIP() []byte {
 	return file_grantd_wire_v1_feed_proto_rawDescData
 }
 
-var file_grantd_wire_v1_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_grantd_wire_v1_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_grantd_wire_v1_feed_proto_goTypes = []any{
 	(*FeedRequest)(nil),            // 0: grantd.wire.v1.FeedRequest
 	(*FeedCursor)(nil),             // 1: grantd.wire.v1.FeedCursor
@@ -1389,14 +1501,15 @@ var file_grantd_wire_v1_feed_proto_goTypes = []any{
 	(*FeedUpdate)(nil),             // 4: grantd.wire.v1.FeedUpdate
 	(*Sublease)(nil),               // 5: grantd.wire.v1.Sublease
 	(*IndexChange)(nil),            // 6: grantd.wire.v1.IndexChange
-	(*IndexDenyRule)(nil),          // 7: grantd.wire.v1.IndexDenyRule
-	(*IndexActionLimit)(nil),       // 8: grantd.wire.v1.IndexActionLimit
-	(*IndexRecord)(nil),            // 9: grantd.wire.v1.IndexRecord
-	(*IndexRevocation)(nil),        // 10: grantd.wire.v1.IndexRevocation
-	(*IndexSubjectRevocation)(nil), // 11: grantd.wire.v1.IndexSubjectRevocation
-	(*IndexSuspension)(nil),        // 12: grantd.wire.v1.IndexSuspension
-	(*IndexRenewal)(nil),           // 13: grantd.wire.v1.IndexRenewal
-	(*IndexActionSet)(nil),         // 14: grantd.wire.v1.IndexActionSet
+	(*IndexCondition)(nil),         // 7: grantd.wire.v1.IndexCondition
+	(*IndexDenyRule)(nil),          // 8: grantd.wire.v1.IndexDenyRule
+	(*IndexActionLimit)(nil),       // 9: grantd.wire.v1.IndexActionLimit
+	(*IndexRecord)(nil),            // 10: grantd.wire.v1.IndexRecord
+	(*IndexRevocation)(nil),        // 11: grantd.wire.v1.IndexRevocation
+	(*IndexSubjectRevocation)(nil), // 12: grantd.wire.v1.IndexSubjectRevocation
+	(*IndexSuspension)(nil),        // 13: grantd.wire.v1.IndexSuspension
+	(*IndexRenewal)(nil),           // 14: grantd.wire.v1.IndexRenewal
+	(*IndexActionSet)(nil),         // 15: grantd.wire.v1.IndexActionSet
 }
 var file_grantd_wire_v1_feed_proto_depIdxs = []int32{
 	1,  // 0: grantd.wire.v1.FeedRequest.cursor:type_name -> grantd.wire.v1.FeedCursor
@@ -1404,20 +1517,21 @@ var file_grantd_wire_v1_feed_proto_depIdxs = []int32{
 	1,  // 2: grantd.wire.v1.FeedUpdate.cursor:type_name -> grantd.wire.v1.FeedCursor
 	5,  // 3: grantd.wire.v1.FeedUpdate.sublease:type_name -> grantd.wire.v1.Sublease
 	3,  // 4: grantd.wire.v1.Sublease.anchor:type_name -> grantd.wire.v1.FeedAnchor
-	9,  // 5: grantd.wire.v1.IndexChange.add:type_name -> grantd.wire.v1.IndexRecord
-	10, // 6: grantd.wire.v1.IndexChange.revoke:type_name -> grantd.wire.v1.IndexRevocation
-	11, // 7: grantd.wire.v1.IndexChange.revoke_subject:type_name -> grantd.wire.v1.IndexSubjectRevocation
-	12, // 8: grantd.wire.v1.IndexChange.set_suspension:type_name -> grantd.wire.v1.IndexSuspension
-	13, // 9: grantd.wire.v1.IndexChange.renew:type_name -> grantd.wire.v1.IndexRenewal
-	14, // 10: grantd.wire.v1.IndexChange.put_action_set:type_name -> grantd.wire.v1.IndexActionSet
-	8,  // 11: grantd.wire.v1.IndexChange.limit_actions:type_name -> grantd.wire.v1.IndexActionLimit
-	7,  // 12: grantd.wire.v1.IndexChange.add_deny_rule:type_name -> grantd.wire.v1.IndexDenyRule
-	7,  // 13: grantd.wire.v1.IndexChange.end_deny_rule:type_name -> grantd.wire.v1.IndexDenyRule
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	10, // 5: grantd.wire.v1.IndexChange.add:type_name -> grantd.wire.v1.IndexRecord
+	11, // 6: grantd.wire.v1.IndexChange.revoke:type_name -> grantd.wire.v1.IndexRevocation
+	12, // 7: grantd.wire.v1.IndexChange.revoke_subject:type_name -> grantd.wire.v1.IndexSubjectRevocation
+	13, // 8: grantd.wire.v1.IndexChange.set_suspension:type_name -> grantd.wire.v1.IndexSuspension
+	14, // 9: grantd.wire.v1.IndexChange.renew:type_name -> grantd.wire.v1.IndexRenewal
+	15, // 10: grantd.wire.v1.IndexChange.put_action_set:type_name -> grantd.wire.v1.IndexActionSet
+	9,  // 11: grantd.wire.v1.IndexChange.limit_actions:type_name -> grantd.wire.v1.IndexActionLimit
+	8,  // 12: grantd.wire.v1.IndexChange.add_deny_rule:type_name -> grantd.wire.v1.IndexDenyRule
+	8,  // 13: grantd.wire.v1.IndexChange.end_deny_rule:type_name -> grantd.wire.v1.IndexDenyRule
+	7,  // 14: grantd.wire.v1.IndexChange.put_condition:type_name -> grantd.wire.v1.IndexCondition
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_grantd_wire_v1_feed_proto_init() }
@@ -1436,6 +1550,7 @@ func file_grantd_wire_v1_feed_proto_init() {
 		(*IndexChange_LimitActions)(nil),
 		(*IndexChange_AddDenyRule)(nil),
 		(*IndexChange_EndDenyRule)(nil),
+		(*IndexChange_PutCondition)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1443,7 +1558,7 @@ func file_grantd_wire_v1_feed_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_grantd_wire_v1_feed_proto_rawDesc), len(file_grantd_wire_v1_feed_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

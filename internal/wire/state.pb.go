@@ -722,9 +722,12 @@ type StoredGrant struct {
 	RequestedActions    []string `protobuf:"bytes,27,rep,name=requested_actions,json=requestedActions,proto3" json:"requested_actions,omitempty"`
 	RequestedActionSets []string `protobuf:"bytes,28,rep,name=requested_action_sets,json=requestedActionSets,proto3" json:"requested_action_sets,omitempty"`
 	// From format 4 on, for a membership whose not_before precedes it: the floor of its creation.
-	CreatedUnixNanos int64 `protobuf:"fixed64,29,opt,name=created_unix_nanos,json=createdUnixNanos,proto3" json:"created_unix_nanos,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	CreatedUnixNanos int64  `protobuf:"fixed64,29,opt,name=created_unix_nanos,json=createdUnixNanos,proto3" json:"created_unix_nanos,omitempty"`
+	Condition        string `protobuf:"bytes,32,opt,name=condition,proto3" json:"condition,omitempty"`
+	// For display. Checks follow parent_key.
+	InheritedConditions []string `protobuf:"bytes,33,rep,name=inherited_conditions,json=inheritedConditions,proto3" json:"inherited_conditions,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *StoredGrant) Reset() {
@@ -937,6 +940,20 @@ func (x *StoredGrant) GetCreatedUnixNanos() int64 {
 		return x.CreatedUnixNanos
 	}
 	return 0
+}
+
+func (x *StoredGrant) GetCondition() string {
+	if x != nil {
+		return x.Condition
+	}
+	return ""
+}
+
+func (x *StoredGrant) GetInheritedConditions() []string {
+	if x != nil {
+		return x.InheritedConditions
+	}
+	return nil
 }
 
 // StoredSuspension is empty unless only a provisioner has suspended the subject.
@@ -3322,7 +3339,7 @@ const file_grantd_wire_v1_state_proto_rawDesc = "" +
 	"\bdistance\x18\x01 \x01(\rR\bdistance\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\rR\bposition\x12\"\n" +
 	"\rmin_age_nanos\x18\x03 \x01(\x03R\vminAgeNanos\x12\"\n" +
-	"\rmax_age_nanos\x18\x04 \x01(\x03R\vmaxAgeNanos\"\xd0\a\n" +
+	"\rmax_age_nanos\x18\x04 \x01(\x03R\vmaxAgeNanos\"\xa1\b\n" +
 	"\vStoredGrant\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x1a\n" +
 	"\bresource\x18\x02 \x01(\tR\bresource\x12\x18\n" +
@@ -3357,7 +3374,9 @@ const file_grantd_wire_v1_state_proto_rawDesc = "" +
 	"\rroot_of_group\x18\x1a \x01(\tR\vrootOfGroup\x12+\n" +
 	"\x11requested_actions\x18\x1b \x03(\tR\x10requestedActions\x122\n" +
 	"\x15requested_action_sets\x18\x1c \x03(\tR\x13requestedActionSets\x12,\n" +
-	"\x12created_unix_nanos\x18\x1d \x01(\x10R\x10createdUnixNanos\"\xd0\x01\n" +
+	"\x12created_unix_nanos\x18\x1d \x01(\x10R\x10createdUnixNanos\x12\x1c\n" +
+	"\tcondition\x18  \x01(\tR\tcondition\x121\n" +
+	"\x14inherited_conditions\x18! \x03(\tR\x13inheritedConditions\"\xd0\x01\n" +
 	"\x10StoredSuspension\x12%\n" +
 	"\x0eby_provisioner\x18\x01 \x01(\bR\rbyProvisioner\x12 \n" +
 	"\vprovisioner\x18\x02 \x01(\tR\vprovisioner\x12(\n" +

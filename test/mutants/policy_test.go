@@ -5,6 +5,30 @@ package mutants
 // policyMutants break deny rules and conditions.
 var policyMutants = []mutant{
 	{
+		name: "a check does not wait for the change of a condition",
+		edits: []edit{
+			{"state/index/condition_decide.go", "return version, version.index", "return version, 0"},
+		},
+		hasPolicy:       true,
+		expectedFailure: "a condition of the named grant does not hold",
+	},
+	{
+		name: "a delegation does not inherit a condition",
+		edits: []edit{
+			{"state/index/add.go", "(flagActionSets | flagConditions)", "flagActionSets"},
+		},
+		hasPolicy:       true,
+		expectedFailure: "a condition of the named grant does not hold",
+	},
+	{
+		name: "the check index lacks the groups that a condition requires",
+		edits: []edit{
+			{"state/feed/policy.go", " RequiredGroups: encoded.RequiredGroups,", ""},
+		},
+		hasPolicy:       true,
+		expectedFailure: "a condition of the named grant does not hold",
+	},
+	{
 		name: "an allow does not wait for the deletion of a deny rule",
 		edits: []edit{
 			{"state/index/deny_rule_decide.go", "effect.ChangedIndex = endedIndex", ""},

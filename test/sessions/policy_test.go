@@ -46,3 +46,32 @@ func TestDenyRuleEndsASessionLater(t *testing.T) {
 		},
 	})
 }
+
+func TestConditionEndsASession(t *testing.T) {
+	t.Parallel()
+	openSession := func(f *fixture, expression string) (name string, session context.Context) {
+		name = client.NewOperationID()
+		f.requireResult(f.admin.PutCondition(f.t.Context(), &pb.PutConditionRequest{Name: name, Expression: expression}))
+		f.createGrant(&pb.GrantRequest{
+			Subject: f.query.Subject, Resource: f.query.Resource, Actions: []string{"read"}, Ttl: durationpb.New(time.Hour), Condition: name,
+		})
+		f.query.Context, _ = client.NewCheckContext(map[string]any{"level": 1, "mfa_at": time.Now()})
+		return name, f.startSession(f.newClient(f.credentials), f.query)
+	}
+	runConcurrently(t, map[string]func(*fixture){
+		"narrowed": func(f *fixture) {
+			name, session := openSession(f, "context.level >= 1")
+			f.requireOpen(session, settleDuration)
+			f.requireResult(f.admin.PutCondition(f.t.Context(), &pb.PutConditionRequest{Name: name, Expression: "context.level >= 2"}))
+			f.requireDenial(session, client.ConditionFailed)
+		},
+		"age of the second factor": func(f *fixture) {
+			_, session := openSession(f, `now.isWithin(duration("5s"), context.mfa_at)`)
+			deadline := time.Now().Add(5 * time.Second)
+			f.requireOpen(session, settleDuration)
+			if time.Sleep(time.Until(deadline)); session.Err() == nil {
+				f.t.Error("the session is open after its condition has ended")
+			}
+		},
+	})
+}

@@ -147,7 +147,7 @@ func TestEveryPageRefusesBadInputWithoutAServerError(t *testing.T) {
 		requests/x/approve requests/x/deny requests/x/cancel requests/x/extend requests/x/repeat grants/x/revoke subject/suspend
 		subject/reinstate subject/revoke groups/create group/delete group/add-member group/remove-member group/add-admin group/remove-admin
 		entitlements/create entitlements/edit entitlements/revoke action-sets/create action-sets/edit
-		deny-rules deny-rules/create deny-rules/delete
+		conditions deny-rules deny-rules/create deny-rules/delete
 		subject/link subject/returning subject/new-hire`)
 	invalid := url.Values{}
 	for _, name := range strings.Fields("subject group action resource entitlement name ttl page revision justification parent") {

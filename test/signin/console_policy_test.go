@@ -21,3 +21,16 @@ func TestDenyRuleInTheConsole(t *testing.T) {
 	requireText(t, s.getPage(explanation), "Allowed")
 	creation.submitForm("Nothing was changed")
 }
+
+func TestConditionInTheConsole(t *testing.T) {
+	s, name := startAdminSession(t)
+	s.runAsAdmin(t, "condition", "put", name, "--expression", "context.mfa")
+	grantID := findGrantID(t, s.runAsAdmin(t, "grant", s.subject, "read", name, "--ttl", "1h", "--condition", name))
+	explanation := "explain?action=read&resource=" + name + "&subject=" + url.QueryEscape(s.subject)
+	requireText(t, s.getPage("conditions?name="+name), "context.mfa")
+	requireText(t, s.getPage(explanation), "Refused: context missing", "no such key: mfa")
+	requireText(t, s.getPage(explanation+"&context="+url.QueryEscape(`{"mfa": true}`)), "Allowed")
+	for _, path := range []string{"", "lookup", "grants?resource=" + name, "grants/" + grantID} {
+		requireText(t, s.getPage(path), "only if")
+	}
+}

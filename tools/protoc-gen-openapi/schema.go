@@ -28,6 +28,8 @@ func (s schemaSet) addMessage(message *protogen.Message, use usage) object {
 	switch message.Desc.FullName() {
 	case "google.protobuf.Timestamp":
 		return object{"type": "string", "format": "date-time"}
+	case "google.protobuf.Struct":
+		return object{"type": "object", "additionalProperties": true}
 	case "google.protobuf.Duration":
 		return object{"type": "string", "pattern": `^-?[0-9]+(\.[0-9]{1,9})?s$`, "examples": []string{"900s"}}
 	}

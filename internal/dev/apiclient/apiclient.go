@@ -17,6 +17,7 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/client"
+	"polaris.example/grantd/internal/model"
 )
 
 // Transport calls method, which is a full gRPC method name, and fills in response.
@@ -90,7 +91,7 @@ func callBatchCheck(ctx context.Context, sdk *client.Client, request *pb.BatchCh
 
 // ToCheckRequest converts the SDK's query to the API's.
 func ToCheckRequest(query client.Query) *pb.CheckRequest {
-	request := &pb.CheckRequest{Subject: query.Subject, Action: query.Action, Resource: query.Resource}
+	request := &pb.CheckRequest{Subject: query.Subject, Action: query.Action, Resource: query.Resource, Context: query.Context.ToProto()}
 	if query.Quorum {
 		request.Consistency = pb.Consistency_CONSISTENCY_QUORUM
 	}
@@ -98,7 +99,9 @@ func ToCheckRequest(query client.Query) *pb.CheckRequest {
 }
 
 func toQuery(request *pb.CheckRequest) client.Query {
+	checkContext, _ := model.NewContext(request.GetContext()) // The SDK cannot send an invalid one.
 	return client.Query{
+		Context: checkContext,
 		Subject: request.GetSubject(), Action: request.GetAction(), Resource: request.GetResource(),
 		Quorum: request.GetConsistency() == pb.Consistency_CONSISTENCY_QUORUM,
 	}

@@ -46,6 +46,9 @@ func formatArguments(verb string, request proto.Message) []string {
 		return []string{"role", strings.TrimSuffix(verb, "role"), request.GetSubject(), request.GetRole()}
 	case *pb.CheckRequest:
 		arguments := []string{verb, request.GetSubject(), request.GetAction(), request.GetResource()}
+		if request.Context != nil {
+			arguments = append(arguments, "--context", protojson.Format(request.Context))
+		}
 		if verb == "check" {
 			arguments = append(arguments, "--quorum="+strconv.FormatBool(toQuery(request).Quorum))
 		}

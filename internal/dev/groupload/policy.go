@@ -1,14 +1,36 @@
 package groupload
 
 import (
+	"fmt"
+	"math/rand/v2"
+
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/dev/history"
 	"polaris.example/grantd/internal/model"
 )
 
-var denyRuleNames = []string{"freeze", "incident"}
+var (
+	denyRuleNames  = []string{"freeze", "incident"}
+	conditionNames = []string{"trusted", "trained"}
+)
 
-// PolicyGenerator adds deny rules to the steps of a Generator.
+const maxLevel = 3
+
+// DrawContext returns the context of a check for the conditions of a PolicyGenerator.
+func DrawContext(random *rand.Rand) (drawn model.Context) {
+	if level := random.IntN(maxLevel + 1); level > 0 {
+		drawn, _ = model.ParseContext(fmt.Appendf(nil, `{%q: %d}`, history.LevelKey, level))
+	}
+	return drawn
+}
+
+// GetLevel returns history.Check.Level for a context.
+func GetLevel(checkContext model.Context) int64 {
+	level, _ := checkContext.FindValue(history.LevelKey).(float64)
+	return int64(level)
+}
+
+// PolicyGenerator adds deny rules, conditions and grants to everyone to the steps of a Generator.
 type PolicyGenerator struct {
 	*Generator
 	// floor is the cluster's time in the latest result.
@@ -30,8 +52,33 @@ func (g *PolicyGenerator) DrawStep() Step {
 	case kind < 18:
 		request := &pb.DeleteDenyRuleRequest{Name: drawElement(g.random, denyRuleNames)}
 		step.Caller, step.Write.Operation = "", &pb.Write_DeleteDenyRule{DeleteDenyRule: request}
+	case kind < 26:
+		step.Caller, step.Write.Operation = "", &pb.Write_PutCondition{PutCondition: g.drawCondition()}
+	case kind < 27:
+		request := &pb.DeleteConditionRequest{Name: drawElement(g.random, conditionNames)}
+		step.Caller, step.Write.Operation = "", &pb.Write_DeleteCondition{DeleteCondition: request}
+	case kind < 70 && step.Write.GetGrant() != nil:
+		request := step.Write.GetGrant()
+		if request.Condition = drawElement(g.random, conditionNames); kind < 37 {
+			request.Subject, request.Group, request.DelegationDepth = "", model.EveryoneGroup, 0
+		}
+	case kind < 50 && step.Write.GetDelegate() != nil:
+		step.Write.GetDelegate().Condition = drawElement(g.random, conditionNames)
 	}
+	step.Query.Context = DrawContext(g.random)
 	return step
+}
+
+func (g *PolicyGenerator) drawCondition() *pb.PutConditionRequest {
+	request := &pb.PutConditionRequest{Name: drawElement(g.random, conditionNames)}
+	level := g.random.IntN(maxLevel + 1)
+	if level > 0 {
+		request.Expression = fmt.Sprintf(history.LevelExpressionFormat, level)
+	}
+	if level <= 1 && len(g.groups) > 0 {
+		request.RequiredGroups = []string{drawElement(g.random, g.groups)}
+	}
+	return request
 }
 
 func (g *PolicyGenerator) drawDenyRule(query model.Query) *pb.PutDenyRuleRequest {

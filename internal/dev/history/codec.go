@@ -71,12 +71,14 @@ func appendCheck(buffer []byte, c *Check) []byte {
 	for _, value := range [...]string{c.Failure, c.Action, c.Subject, c.Resource, c.GrantID} {
 		buffer = appendString(buffer, value)
 	}
+	buffer = appendIntegers(buffer, c.Level)
 	return appendIntegers(buffer, int64(c.ExpiresAt), int64(c.Reason), int64(c.Index), int64(c.Earliest-c.Start), int64(c.Latest-c.Earliest))
 }
 
 func (d *decoder) readCheck(c *Check) {
 	c.Call = d.readCall()
 	c.Failure, c.Action, c.Subject, c.Resource, c.GrantID = d.readString(), d.readString(), d.readString(), d.readString(), d.readString()
+	c.Level = d.readInteger()
 	c.ExpiresAt, c.Reason, c.Index = d.readTime(), pb.Reason(d.readInteger()), uint64(d.readInteger())
 	c.Earliest = c.Start + d.readTime()
 	c.Latest = c.Earliest + d.readTime()

@@ -21,7 +21,8 @@ func isGraphWrite(write *pb.Write) bool {
 	case *pb.Write_Grant, *pb.Write_Delegate:
 		return strings.HasPrefix(toDelegateRequest(write).GetResource(), GraphPrefix)
 	case *pb.Write_Renew, *pb.Write_AddMember, *pb.Write_RemoveMember, *pb.Write_DeleteGroup,
-		*pb.Write_PutActionSet, *pb.Write_RemoveActions, *pb.Write_DeleteActionSet, *pb.Write_PutDenyRule, *pb.Write_DeleteDenyRule:
+		*pb.Write_PutActionSet, *pb.Write_RemoveActions, *pb.Write_DeleteActionSet, *pb.Write_PutDenyRule, *pb.Write_DeleteDenyRule,
+		*pb.Write_PutCondition, *pb.Write_DeleteCondition:
 		return true
 	default:
 		return isGraphElevation(write)
@@ -39,7 +40,8 @@ type link struct {
 	grantee  grantee
 	// group is set for a membership.
 	group string
-	// These four are set for a grant.
+	// These five are set for a grant.
+	condition           string
 	resource            string
 	hasWildcards        bool
 	actions, actionSets []string
@@ -96,6 +98,7 @@ func (c *checker) buildGraph() {
 	}
 	g.addElevations()
 	g.addPolicy()
+	g.addConditions()
 }
 
 // newLink makes an unknown validity unlimited. Such a link can explain an allow, and never requires one.
@@ -121,6 +124,7 @@ func (g *graph) addLinks(op *operation, write *pb.Write, result *pb.WriteResult)
 		if l.actions, l.actionSets = request.Actions, request.ActionSets; issued != nil && request.ParentGrantId != "" {
 			l.actions, l.actionSets = issued.Actions, nil
 		}
+		l.condition = request.Condition
 		g.grants[l.grantee] = append(g.grants[l.grantee], l)
 		g.patterns.addGrant(l)
 	}

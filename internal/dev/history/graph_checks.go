@@ -105,7 +105,7 @@ func (b graphBound) findMatchingGrant(check *Check, isUsable, isAccepted linkFil
 			continue
 		}
 		if grantees == nil {
-			grantees = b.appendGroups([]grantee{{subject: check.Subject}}, isUsable)
+			grantees = b.appendGroups([]grantee{{subject: check.Subject}, {group: "*"}}, isUsable)
 		}
 		if slices.Contains(grantees, l.grantee) {
 			return l
@@ -140,7 +140,7 @@ func (g *graph) findFaultAtPosition(check *Check, position releaseProof) *findin
 		if upper.latest < check.Latest || upper.findMatchingGrant(check, upper.isValid, check.mayNameLink) == nil {
 			return newFinding(WrongAllow, fmt.Sprintf("no valid path leads to the named grant at index %d", upper.index), position)
 		}
-		return g.findIgnoredDenyRule(check, position)
+		return cmp.Or(upper.findIgnoredCondition(check, position), g.findIgnoredDenyRule(check, position))
 	}
 	if check.Reason == pb.Reason_DENIED_BY_RULE {
 		return g.findFaultInRuleDenial(check, position)
@@ -153,7 +153,7 @@ func (g *graph) findFaultAtPosition(check *Check, position releaseProof) *findin
 	if check.Reason == pb.Reason_VALIDITY_UNCERTAIN && upper.findMatchingGrant(check, upper.isValid, acceptAnyLink) == nil {
 		return newFinding(NeedlessUncertainty, fmt.Sprintf("no path is valid in a part of the interval at index %d", upper.index), position)
 	}
-	return nil
+	return upper.findFaultInConditionDenial(check, position)
 }
 
 // verifyGraphWrites checks each successful write against the links that it depends on.

@@ -11,11 +11,14 @@ import (
 func (g *graph) findOutrankingPath(check *Check, position releaseProof) *finding {
 	lower := graphBound{graph: g, isLower: true, index: max(check.Index, position.index), earliest: check.Earliest, latest: check.Latest}
 	outranksDenial := func(l *link) bool { return getPrecedence(lower.getLowestReason(l)) > getPrecedence(check.Reason) }
-	outranking := lower.findMatchingGrant(check, outranksDenial, acceptAnyLink)
+	meetsConditions := func(l *link) bool {
+		return getPrecedence(check.Reason) < getPrecedence(pb.Reason_CONDITION_FAILED) || lower.meetsConditions(l, check)
+	}
+	outranking := lower.findMatchingGrant(check, outranksDenial, meetsConditions)
 	if outranking == nil {
 		return nil
 	}
-	if l := lower.findMatchingGrant(check, lower.isValid, acceptAnyLink); l != nil {
+	if l := lower.findMatchingGrant(check, lower.isValid, meetsConditions); l != nil {
 		return newFinding(WrongRefusal, fmt.Sprintf("a valid path leads to a matching grant at index %d", lower.index), l.creation, position)
 	}
 	summary := fmt.Sprintf("a path to a matching grant outranks %s at index %d", check.Reason, lower.index)
@@ -113,7 +116,7 @@ func (b graphBound) mayGiveReason(l *link, reason pb.Reason) bool {
 		return b.latest < l.notBefore
 	default:
 		isInInterval := func(instant Time) bool { return b.earliest < instant && instant <= b.latest }
-		return isInInterval(l.notBefore) ||
+		return isInInterval(l.notBefore) || len(l.listConditions()) > 0 ||
 			slices.ContainsFunc(l.ends, func(end linkEnd) bool { return isInInterval(end.expiresAt) || end.write.outcome == unknown })
 	}
 }

@@ -13,6 +13,8 @@ type graphPolicy struct {
 	// denyRules has one link for each write that put a rule. The next write of the same name removes it.
 	denyRules      []*link
 	groupDeletions map[string][]*operation
+	// conditions has such versions of each condition.
+	conditions map[string][]*link
 }
 
 func (g *graph) addPolicy() {

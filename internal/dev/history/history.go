@@ -42,6 +42,8 @@ type Call struct {
 type Check struct {
 	Call
 	Subject, Action, Resource string
+	// Level is the value of LevelKey in the context, or 0 if that is absent.
+	Level int64
 	// Failure is the error reason of an undecided check, whose other response fields are ignored.
 	Failure          string
 	Reason           pb.Reason

@@ -141,8 +141,12 @@ func (t *terms) getReasonByTime(earliest, latest Time) pb.Reason {
 func getPrecedence(reason pb.Reason) int {
 	switch reason {
 	case pb.Reason_ALLOWED:
-		return 4
+		return 6
 	case pb.Reason_VALIDITY_UNCERTAIN:
+		return 5
+	case pb.Reason_CONTEXT_MISSING:
+		return 4
+	case pb.Reason_CONDITION_FAILED:
 		return 3
 	case pb.Reason_NOT_YET_VALID:
 		return 2

@@ -150,7 +150,7 @@ func toDelegateRequest(write *pb.Write) *pb.DelegateRequest {
 	return &pb.DelegateRequest{
 		OperationId: root.GetOperationId(), Subject: root.GetSubject(), Resource: root.GetResource(), Actions: root.GetActions(),
 		Ttl: root.GetTtl(), ExpiresAt: root.GetExpiresAt(), NotBefore: root.GetNotBefore(), DelegationDepth: root.GetDelegationDepth(),
-		Group: root.GetGroup(), ActionSets: root.GetActionSets(),
+		Group: root.GetGroup(), ActionSets: root.GetActionSets(), Condition: root.GetCondition(),
 	}
 }
 

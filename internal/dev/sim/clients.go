@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/dev/groupload"
 	"polaris.example/grantd/internal/dev/history"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
@@ -225,6 +226,7 @@ func (cl *clients) newPausingHook(p *process) func() clock.Reading {
 
 func (cl *clients) recordCheck(extent history.Call, check protocol.Check) {
 	record := &history.Check{Call: extent, Subject: check.Query.Subject, Action: check.Query.Action, Resource: check.Query.Resource}
+	record.Level = groupload.GetLevel(check.Query.Context)
 	if check.Err != nil {
 		record.Failure = check.Err.Reason
 		cl.cluster.counts["check: "+record.Failure]++

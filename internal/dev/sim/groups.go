@@ -22,7 +22,7 @@ func RunWithBundles(seed uint64, trace io.Writer) (Counts, error) {
 	return runWithWorkloads(seed, trace, (*workload).startBundles)
 }
 
-// RunWithPolicy is RunWithGroups with deny rules.
+// RunWithPolicy is RunWithGroups with deny rules, conditions and grants to everyone.
 func RunWithPolicy(seed uint64, trace io.Writer) (Counts, error) {
 	return runWithWorkloads(seed, trace, func(w *workload) {
 		generator := &groupload.PolicyGenerator{Generator: groupload.NewGenerator(w.random, groupMembers, groupMembers)}
@@ -54,6 +54,9 @@ func (w *workload) startGraphWorkload(generator stepGenerator, writeInterval tim
 	w.runAtRandomIntervals(4*time.Millisecond, func() {
 		mode := checkMode(w.random.IntN(int(checkModeCount)))
 		m, query := w.drawMachine(), groupload.DrawQuery(w.random, groupMembers)
+		if _, hasConditions := generator.(*groupload.PolicyGenerator); hasConditions {
+			query.Context = groupload.DrawContext(w.random)
+		}
 		w.checkAtRandomAgent(query)
 		w.clients.sendCheck(m, query, mode, func(check protocol.Check) {
 			if check.Err == nil {

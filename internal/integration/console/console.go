@@ -79,6 +79,7 @@ var pagesByPath = map[string]pageHandler{
 	"entitlements": showEntitlements,
 	"action-sets":  showActionSets,
 	"deny-rules":   showDenyRules,
+	"conditions":   showConditions,
 	"cluster":      showCluster,
 	"":             func(*page) error { return apierror.New(apierror.NotFound, "the console has no such page") },
 }

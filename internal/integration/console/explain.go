@@ -47,8 +47,12 @@ func showExplanation(p *page) error {
 		return p.renderResult("explain", nil, err)
 	}
 	query := model.Query{Subject: p.GetField("subject"), Action: action, Resource: p.GetField("resource")}
+	checkContext, failure := model.ParseContext([]byte(p.getTrimmedField("context")))
+	if failure != nil {
+		return p.renderResult("explain", nil, failure)
+	}
 	response, err := p.permissions.Explain(p.request.Context(),
-		&pb.CheckRequest{Subject: query.Subject, Action: query.Action, Resource: query.Resource})
+		&pb.CheckRequest{Subject: query.Subject, Action: query.Action, Resource: query.Resource, Context: checkContext.ToProto()})
 	if err != nil {
 		return p.renderResult("explain", nil, err)
 	}

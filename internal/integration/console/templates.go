@@ -17,7 +17,7 @@ import (
 )
 
 var pageNames = []string{
-	"access", "action_sets", "approvals", "audit", "cluster", "deny_rules", "entitlements", "error", "explain", "form",
+	"access", "action_sets", "approvals", "audit", "cluster", "conditions", "deny_rules", "entitlements", "error", "explain", "form",
 	"grants", "group", "groups", "lookup", "request", "sign_in", "subject", "tree",
 }
 

@@ -46,6 +46,7 @@ var samplesByReplayedKind = map[string]string{
 	"record_import":          `{last_expires_at {seconds: 1900000000}}`,
 	"put_action_set":         `{name: "viewer" actions: "get"}`,
 	"put_deny_rule":          `{name: "freeze" resource: "**" actions: "*" ttl {seconds: 900000}}`,
+	"put_condition":          `{name: "mfa" expression: "context.mfa"}`,
 	"put_directory_entry":    `{entry {kind: USER entry_id: "u" name: "dana" target: "dana" revision: 1}}`,
 	"delete_directory_entry": `{kind: USER entry_id: "u"}`,
 	"set_audit_retention":    `{retention {max_age {seconds: 31536000}}}`,

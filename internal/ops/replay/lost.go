@@ -121,7 +121,7 @@ func (h *lostHistory) addEvent(event *pb.AuditEvent) {
 	if isReceipt(event.GetWrite()) {
 		return // It lists what another history has executed.
 	}
-	if h.trackDenyRule(event) {
+	if h.trackDenyRule(event) || h.trackCondition(event) {
 		return
 	}
 	h.revocations = appendRevocations(h.revocations, event)

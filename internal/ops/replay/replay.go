@@ -256,7 +256,7 @@ func (r *replay) sendBatch(ctx context.Context, writes []*pb.Write) error {
 			r.report.RepeatedCount++
 		case hasRuleExpired(writes[position], result.GetError()):
 			r.report.AbsentCount++
-		case isAbsence(reason) && writes[position].GetPutDenyRule() == nil: // A rule is still needed if one of its groups is absent.
+		case isAbsence(reason) && !putsPolicy(writes[position]):
 			r.report.AbsentCount++
 			if !hasTargetID(writes[position]) {
 				absentKeys = append(absentKeys, newWriteKey(writes[position]))

@@ -64,7 +64,7 @@ func (p *Pipeline) newPendingBatch(owner Owner, batch *protocol.CheckBatch) (*pe
 	for index := range batch.Checks {
 		if check := &batch.Checks[index]; !check.Decided {
 			undecidedCount++
-			textBytes += len(check.Query.Subject) + len(check.Query.Action) + len(check.Query.Resource)
+			textBytes += check.Query.GetTextBytes()
 		}
 	}
 	request, err := p.Admission.StartRequest(batch.Caller.GetSubject(), admission.Check)
@@ -86,7 +86,7 @@ func copyUndecidedChecks(checks []protocol.Check, undecidedCount, textBytes int)
 		if check.Decided {
 			continue
 		}
-		for _, field := range [...]*string{&check.Query.Subject, &check.Query.Action, &check.Query.Resource} {
+		for _, field := range check.Query.ListTexts() {
 			start := text.Len()
 			text.WriteString(*field)
 			*field = text.String()[start:]

@@ -72,7 +72,7 @@ func (hostService) PassBarrier(bool, *struct{}) error { return nil }
 func (r *ForwardRequest) getWeight() int {
 	byteCount := 0
 	for _, check := range r.Checks {
-		byteCount += len(check.Query.Subject) + len(check.Query.Action) + len(check.Query.Resource)
+		byteCount += check.Query.GetTextBytes()
 	}
 	return 1 + len(r.Checks)/checksPerWeight + byteCount/bytesPerWeight
 }

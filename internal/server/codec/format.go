@@ -61,7 +61,10 @@ type BatchRequest struct {
 
 // NewCheck converts and validates request. An invalid check is decided with an error.
 func NewCheck(request *pb.CheckRequest) protocol.Check {
-	query := model.Query{Subject: request.GetSubject(), Action: request.GetAction(), Resource: request.GetResource()}
+	query, err := model.NewQuery(request)
+	if err != nil {
+		return protocol.Check{Query: query, Quorum: request.GetConsistency() == pb.Consistency_CONSISTENCY_QUORUM, Decided: true, Err: err}
+	}
 	return newValidatedCheck(query, request.GetConsistency())
 }
 

@@ -23,7 +23,7 @@ const (
 	JSONCostFactor = 4
 
 	byteOrderMark = "\xef\xbb\xbf"
-	// maxJSONDepth limits nesting. The deepest valid request, a batch of grants, has 5 levels.
+	// maxJSONDepth limits nesting. The deepest valid request, a batch of checks with contexts, has 11 levels.
 	maxJSONDepth = 16
 	// maxQuotedBytes limits how much of a request an error message repeats.
 	maxQuotedBytes = 200
@@ -167,6 +167,8 @@ func describeJSONScalar(field protoreflect.FieldDescriptor) string {
 	switch field.Kind() {
 	case protoreflect.MessageKind:
 		switch field.Message().FullName() {
+		case structTypeName:
+			return `an object with distinct keys, such as {"mfa": true}`
 		case "google.protobuf.Duration":
 			return `a duration in seconds, such as "900s"`
 		case "google.protobuf.Timestamp":

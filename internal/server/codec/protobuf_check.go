@@ -23,6 +23,7 @@ const (
 	tagRequestAction      = 2<<3 | typeBytes
 	tagRequestResource    = 3<<3 | typeBytes
 	tagRequestConsistency = 4<<3 | typeVarint
+	tagRequestContext     = 5<<3 | typeBytes
 
 	tagResponseAllowed   = 1<<3 | typeVarint
 	tagResponseReason    = 2<<3 | typeVarint
@@ -80,6 +81,8 @@ func decodeProtobufCheck(data []byte) protocol.Check {
 			length = consumeString(rest[1:], &query.Action)
 		case tagRequestResource:
 			length = consumeString(rest[1:], &query.Resource)
+		case tagRequestContext:
+			length = consumeContext(rest[1:], &query.Context)
 		case tagRequestConsistency:
 			consistency, length = protowire.ConsumeVarint(rest[1:])
 		}
@@ -99,6 +102,17 @@ func consumeString(data []byte, target *string) int {
 	}
 	value, length := protowire.ConsumeBytes(data)
 	*target = aliasString(value)
+	return length
+}
+
+// consumeContext sets target and returns the bytes consumed. It returns a negative number for a context that needs the library.
+func consumeContext(data []byte, target *model.Context) int {
+	content, length := protowire.ConsumeBytes(data)
+	aliased, isValid := model.AliasContext(content)
+	if !isValid || *target != (model.Context{}) {
+		return -1
+	}
+	*target = aliased
 	return length
 }
 

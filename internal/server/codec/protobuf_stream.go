@@ -34,7 +34,7 @@ const (
 	// Protobuf lets a field repeat, and an event loop decodes without interruption. These limits bound such padding.
 	// maxStreamCheckBytes exceeds the size of any valid check.
 	maxStreamHeaderFieldCount = 64
-	maxStreamCheckBytes       = 4 << 10
+	maxStreamCheckBytes       = 4<<10 + model.MaxContextBytes
 )
 
 // StreamRequest is a CheckStreamRequest without its checks, which are decoded a slice at a time.
@@ -102,7 +102,7 @@ func decodeStreamCheck(data []byte) protocol.Check {
 	err := model.ValidateQuery(query)
 	if err == nil || err.Reason != apierror.LimitExceeded {
 		err = apierror.NewForField(apierror.LimitExceeded, bodyField,
-			"the check has %d bytes; the limit is %d bytes", len(data), maxStreamCheckBytes)
+			"the check has %d bytes; the limit is %d bytes, and %d for its context", len(data), maxStreamCheckBytes, model.MaxContextBytes)
 	}
 	return protocol.Check{Query: query, Decided: true, Err: err}
 }

@@ -17,7 +17,7 @@ import (
 )
 
 // reasonCount is the number of values of pb.Reason.
-const reasonCount = int(pb.Reason_DENIED_BY_RULE) + 1
+const reasonCount = int(pb.Reason_CONTEXT_MISSING) + 1
 
 // durationBuckets span a local check and a write across a failure, in seconds.
 var durationBuckets = []float64{

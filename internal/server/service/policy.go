@@ -10,3 +10,7 @@ import (
 func (s *service) ListDenyRules(ctx context.Context, request *pb.ListDenyRulesRequest) (*pb.ListDenyRulesResponse, error) {
 	return runQuery(ctx, s, (*queries.Reader).ListDenyRules, request)
 }
+
+func (s *service) ListConditions(ctx context.Context, request *pb.ListConditionsRequest) (*pb.ListConditionsResponse, error) {
+	return runQuery(ctx, s, (*queries.Reader).ListConditions, request)
+}

@@ -38,7 +38,7 @@ type session struct {
 }
 
 func (s *session) getByteCount() int {
-	return sessionBytes + len(s.query.Subject) + len(s.query.Action) + len(s.query.Resource)
+	return sessionBytes + s.query.GetTextBytes()
 }
 
 // registry holds the sessions of one stream.

@@ -58,9 +58,11 @@ var (
 
 // The rules that restrict grants.
 var (
-	PutDenyRule    = newVerb("put a deny rule", RoleAdmin)
-	DeleteDenyRule = newVerb("delete a deny rule", RoleAdmin)
-	ListDenyRules  = newVerb("list deny rules", RoleAuditor, RoleChecker, RoleIssuer)
+	PutDenyRule     = newVerb("put a deny rule", RoleAdmin)
+	DeleteDenyRule  = newVerb("delete a deny rule", RoleAdmin)
+	ListDenyRules   = newVerb("list deny rules", RoleAuditor, RoleChecker, RoleIssuer)
+	PutCondition    = newVerb("put a condition", RoleAdmin)
+	DeleteCondition = newVerb("delete a condition", RoleAdmin)
 )
 
 // Groups and people.

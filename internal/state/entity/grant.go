@@ -69,7 +69,7 @@ func (g Grant) FillChange(change *pb.Change, kind pb.Change_Kind) *pb.Change {
 	*change = pb.Change{
 		Kind: kind, Subject: subject, Group: group, Cascades: group != "", GrantId: g.ID.String(),
 		Resource: g.Resource, HasWildcards: g.HasWildcards, Actions: g.Actions, ActionSets: g.ActionSets,
-		ParentGrantId: g.GetParentID().String(), ExpiresAt: g.GetValidity().ExpiresAt.ToProto(), BreakGlass: g.BreakGlass,
+		ParentGrantId: g.GetParentID().String(), ExpiresAt: g.GetValidity().ExpiresAt.ToProto(), BreakGlass: g.BreakGlass, Condition: g.Condition,
 	}
 	change.EntitlementId, change.RequestId = g.getOrigin()
 	return change
@@ -98,6 +98,8 @@ func (g Grant) ToProto(revokedIndex uint64) *pb.Grant {
 		ActionSets:      g.ActionSets,
 		HasWildcards:    g.HasWildcards,
 		MembershipIds:   g.listMembershipIDs(),
+
+		Condition: g.Condition, InheritedConditions: g.InheritedConditions,
 	}
 }
 

@@ -26,6 +26,7 @@ const (
 
 	requestedActionTag    = 27<<3 | uint64(protowire.BytesType)
 	requestedActionSetTag = 28<<3 | uint64(protowire.BytesType)
+	conditionTag          = 32<<3 | uint64(protowire.BytesType)
 )
 
 // The tags of the other fields of wire.StoredGrant. No check depends on these fields.
@@ -42,6 +43,8 @@ const (
 	createdAtTag       = 29<<3 | uint64(protowire.Fixed64Type)
 	quotaBytesTag      = 30<<3 | uint64(protowire.VarintType)
 	indirectIssuerTag  = 31<<3 | uint64(protowire.BytesType)
+
+	inheritedConditionTag = 33<<3 | uint64(protowire.BytesType)
 )
 
 // DecodeRecord sets record from value, an encoded wire.StoredGrant. It is the only conversion from the store to the check index,
@@ -99,6 +102,8 @@ func DecodeRecord(record *model.Record, id model.ID, value []byte) error {
 			record.RequestedActions = append(record.RequestedActions, text)
 		case requestedActionSetTag:
 			record.RequestedActionSets = append(record.RequestedActionSets, text)
+		case conditionTag:
+			record.Condition = text
 		case hasWildcardsTag:
 			record.HasWildcards = number != 0
 		case memberOfTag:
@@ -108,7 +113,7 @@ func DecodeRecord(record *model.Record, id model.ID, value []byte) error {
 		case renewedIndexTag:
 			record.RenewedIndex = number
 		case delegationDepthTag, issuerTag, reasonTag, requestKeyTag, breakGlassTag, bucketTag, renewedAtTag, revocationTag,
-			rootOfGroupTag, createdAtTag, quotaBytesTag, indirectIssuerTag:
+			rootOfGroupTag, createdAtTag, quotaBytesTag, indirectIssuerTag, inheritedConditionTag:
 		default:
 			return fmt.Errorf("the stored grant has the unknown field number %d with wire type %d", tag>>3, tag&7)
 		}

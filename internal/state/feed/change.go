@@ -36,7 +36,8 @@ func ApplyChange(target *index.Index, encoded []byte) error {
 		return fmt.Errorf("decode a change: %w", err)
 	}
 	// An unknown field of a record could restrict the grant, so ignoring it could give a wrong allow.
-	if change.Kind == nil || hasUnknownField(change.GetAdd()) || hasUnknownField(change.GetAddDenyRule()) {
+	if change.Kind == nil || hasUnknownField(change.GetAdd()) || hasUnknownField(change.GetAddDenyRule()) ||
+		hasUnknownField(change.GetPutCondition()) {
 		return ErrUnknownChange
 	}
 	applyDecoded(target, &change)
@@ -66,6 +67,8 @@ func applyDecoded(target *index.Index, change *wire.IndexChange) {
 		target.AddDenyRule(decodeDenyRule(kind.AddDenyRule))
 	case *wire.IndexChange_EndDenyRule:
 		target.EndDenyRule(decodeDenyRule(kind.EndDenyRule))
+	case *wire.IndexChange_PutCondition:
+		target.PutCondition(decodeCondition(kind.PutCondition))
 	case *wire.IndexChange_LimitActions:
 		encoded := kind.LimitActions
 		limit := model.ActionLimit{
@@ -87,7 +90,7 @@ func encodeRecord(record *model.Record) *wire.IndexRecord {
 		Resource: record.Resource, HasWildcards: record.HasWildcards, Actions: record.Actions, ActionSets: record.ActionSets,
 		NotBeforeUnixNanos: int64(record.NotBefore), ExpiresAtUnixNanos: int64(record.ExpiresAt),
 		RevokedIndex: record.RevokedIndex, RenewedIndex: record.RenewedIndex,
-		RequestedActions: record.RequestedActions, RequestedActionSets: record.RequestedActionSets,
+		RequestedActions: record.RequestedActions, RequestedActionSets: record.RequestedActionSets, Condition: record.Condition,
 	}
 	for _, id := range record.Path {
 		encoded.Path = append(encoded.Path, encodeID(id))
@@ -102,7 +105,7 @@ func decodeRecord(encoded *wire.IndexRecord) model.Record {
 		RevokedIndex: encoded.RevokedIndex, RenewedIndex: encoded.RenewedIndex,
 		Permission: model.Permission{
 			Resource: encoded.Resource, HasWildcards: encoded.HasWildcards, Actions: encoded.Actions, ActionSets: encoded.ActionSets,
-			RequestedActions: encoded.RequestedActions, RequestedActionSets: encoded.RequestedActionSets,
+			RequestedActions: encoded.RequestedActions, RequestedActionSets: encoded.RequestedActionSets, Condition: encoded.Condition,
 		},
 	}
 	for _, key := range encoded.Path {

@@ -30,3 +30,17 @@ func decodeDenyRule(encoded *wire.IndexDenyRule) model.DenyRule {
 		NotBefore: model.Time(encoded.NotBeforeUnixNanos), ExpiresAt: model.Time(encoded.ExpiresAtUnixNanos), ChangedIndex: encoded.Index,
 	}
 }
+
+// PutCondition records index.Index.PutCondition.
+func (r *Recorder) PutCondition(next model.Condition) {
+	r.recordGlobalChange(&wire.IndexChange{Kind: &wire.IndexChange_PutCondition{PutCondition: &wire.IndexCondition{
+		Name: next.Name, Expression: next.Expression, RequiredGroups: next.RequiredGroups, IsDeleted: next.IsDeleted, Index: next.ChangedIndex,
+	}}})
+}
+
+func decodeCondition(encoded *wire.IndexCondition) model.Condition {
+	return model.Condition{
+		Name: encoded.Name, Expression: encoded.Expression, RequiredGroups: encoded.RequiredGroups,
+		IsDeleted: encoded.IsDeleted, ChangedIndex: encoded.Index,
+	}
+}

@@ -70,8 +70,11 @@ func acquireNames(x *Index, group []addition) {
 		for distance, action := range added.actions {
 			x.arena.getLink(getLinkReference(added.grant, distance)).name = x.acquireName(action.text, action.hash)
 		}
-		for number, requested := range added.requestedNames {
-			grant.getRequestedNames()[number] = x.acquireName(requested.text, requested.hash)
+		for number, held := range added.heldNames {
+			grant.getHeldNames()[number] = x.acquireName(held.text, held.hash)
+		}
+		if added.subject.text == everyoneKey && x.everyone.Load() == 0 {
+			x.everyone.Store(uint32(x.acquireName(added.subject.text, added.subject.hash)))
 		}
 		x.patterns.countGrant(grant, 1)
 	}
@@ -120,7 +123,7 @@ func linkDependencies(x *Index, grant *storedGrant, added *addition) bool {
 		return false
 	}
 	parent := x.arena.getGrant(grant.parent)
-	grant.flags |= parent.flags & flagActionSets
+	grant.flags |= parent.flags & (flagActionSets | flagConditions)
 	for position, id := range added.path {
 		if grant.getPath()[position] = x.acquireGrant(id); grant.getPath()[position] == 0 {
 			return false

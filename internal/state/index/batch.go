@@ -26,8 +26,8 @@ type addition struct {
 	idHash  uint64
 	subject hashedText
 	// actions has one element for each link, by distance.
-	actions        []addedAction
-	requestedNames []hashedText
+	actions   []addedAction
+	heldNames []hashedText
 }
 
 type hashedText struct {
@@ -59,16 +59,20 @@ func (b *Batch) Append(record *model.Record) {
 	if record.HasWildcards && model.NewPattern(root).HasWildcards {
 		flags |= flagWildcards
 	}
-	requestedNames := b.copyRequestedNames(record)
-	if len(requestedNames) > 0 {
+	heldNames := b.copyRequestedNames(record)
+	requestedCount := len(heldNames)
+	if requestedCount > 0 {
 		flags |= flagActionSets
 	}
-	prefixWords := getPrefixWords(len(actions), len(record.Path)+len(requestedNames))
+	if record.Condition != "" {
+		flags, heldNames = flags|flagOwnCondition|flagConditions, append(heldNames, b.copyText(conditionPrefix, record.Condition))
+	}
+	prefixWords := getPrefixWords(len(actions), len(record.Path)+len(heldNames))
 	ref := b.allocateBlock(prefixWords*wordBytes+rootOffset+len(root)) + reference(prefixWords)
 	grant := x.arena.getGrant(ref)
 	grant.sequence, grant.salt, grant.notBefore = record.ID.GetSequence(), record.ID.GetSalt(), record.NotBefore
 	grant.rootLength, grant.linkCount, grant.pathLength, grant.flags = uint16(len(root)), uint8(len(actions)), uint8(len(record.Path)), flags
-	grant.requestedCount, grant.useCount = uint8(len(requestedNames)), 1
+	grant.requestedCount, grant.useCount = uint8(requestedCount), 1
 	copy(grant.getRootBytes(), root)
 	if record.RenewedIndex != 0 {
 		x.arena.pushRenewal(grant, b.allocateBlock(renewalBytes), record.RenewedIndex, record.ExpiresAt)
@@ -87,7 +91,7 @@ func (b *Batch) Append(record *model.Record) {
 	}
 	b.additions = append(b.additions, addition{
 		grant: ref, parent: record.Parent, path: slices.Clone(record.Path),
-		idHash: x.hasher.hashSequence(grant.sequence), subject: subject, actions: actions, requestedNames: requestedNames,
+		idHash: x.hasher.hashSequence(grant.sequence), subject: subject, actions: actions, heldNames: heldNames,
 	})
 }
 

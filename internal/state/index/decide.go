@@ -9,11 +9,11 @@ import (
 const batchWidth = model.QueryGroupSize
 
 // Decide answers a valid query as of a horizon that the writer has reached, at a
-// time within interval. interval.Earliest must be at least at.Floor. It neither
-// allocates nor waits.
+// time within interval. interval.Earliest must be at least at.Floor. It does not wait,
+// and allocates only in the expressions of conditions.
 //
 // Among the matching grants, ALLOWED takes precedence over VALIDITY_UNCERTAIN,
-// and that over NOT_YET_VALID; each names the subject's oldest such grant, or else
+// CONTEXT_MISSING, CONDITION_FAILED and NOT_YET_VALID, in this order; each names the subject's oldest such grant, or else
 // that of the first group found. Otherwise the newest matching grant answers REVOKED
 // if it is revoked or suspended, and EXPIRED if not. A group's best grant answers as the
 // worst link of its best path. A grant or a membership stops matching once at.Floor
@@ -39,6 +39,9 @@ func (r *reader) decideByGrants(p *probe, path *[]model.ID, decision *model.Deci
 	r.index.chains.prefetchBucket(r.prefetches, p.hashLikelyChain())
 	if r.index.hasGroupGrants.Load() {
 		r.decideWithGroups(p, path, decision)
+		if r.addEveryoneGrants(p, decision) && path != nil {
+			*path = nil
+		}
 		return
 	}
 	r.prefetchLikelyBlocks(p)
@@ -133,6 +136,7 @@ func (r *reader) decideQueries(queries []model.Query, decisions []model.Decision
 		r.decideBatchByGroups(space, probes, undecided, decisions)
 	}
 	for position := range probes {
+		r.addEveryoneGrants(&probes[position], &decisions[position])
 		r.applyDenyRules(&probes[position], &decisions[position])
 	}
 }
@@ -173,6 +177,7 @@ func (r *reader) decideBatchByGroups(space *workspace, probes []probe, positions
 
 // decideDirectly decides by the subject's own grants.
 func (r *reader) decideDirectly(p *probe, decision *model.Decision) {
+	r.conditions.selectProbe(p)
 	best := r.findGranteeGrant(p, p.subject, p.getKeys(), p.keyCount <= len(p.keys))
 	p.directRank = best.rank
 	if best.rank == rankNone {
@@ -189,7 +194,15 @@ func (r *reader) decideDirectly(p *probe, decision *model.Decision) {
 // describeGrant sets decision to what a matching grant answers by itself.
 func (r *reader) describeGrant(found candidate, p *probe, decision *model.Decision) {
 	r.describeCandidate(found, decision)
-	if grant := r.arena.getLink(found.link).getGrant(); grant.hasFlag(flagActionSets) {
+	grant := r.arena.getLink(found.link).getGrant()
+	if grant.hasFlag(flagConditions) && found.rank >= rankConditionFailed {
+		result := policyReader{r}.evaluateConditions(grant)
+		if found.rank < rankUncertain {
+			result.NotBefore, result.ExpiresAt = model.MinTime, model.MaxTime
+		}
+		narrowDecision(decision, &result.Decision)
+	}
+	if grant.hasFlag(flagActionSets) {
 		_, addedIndex := r.findInGrantChain(grant, r.findAction(p))
 		decision.ChangedIndex = max(decision.ChangedIndex, addedIndex)
 	}
@@ -206,6 +219,10 @@ func (r *reader) describeCandidate(found candidate, decision *model.Decision) {
 		decision.Reason = pb.Reason_ALLOWED
 	case found.rank == rankUncertain:
 		decision.Reason = pb.Reason_VALIDITY_UNCERTAIN
+	case found.rank == rankContextMissing:
+		decision.Reason = pb.Reason_CONTEXT_MISSING
+	case found.rank == rankConditionFailed:
+		decision.Reason = pb.Reason_CONDITION_FAILED
 	case found.rank == rankNotYetValid:
 		decision.Reason = pb.Reason_NOT_YET_VALID
 	case grant.sequence <= r.suspension.throughSequence:

@@ -17,7 +17,7 @@ const denyRuleBucketCount = 4096
 type denyRuleHeader struct {
 	// shapes has the shape of each stored version. While it is empty, no check probes the buckets.
 	shapes sortedList[template]
-	// baseIndex is at or after the end of each version that is not stored.
+	// baseIndex is at or after the end of each version that is not stored, and the deletion of each condition that is not.
 	baseIndex atomic.Uint64
 	buckets   [denyRuleBucketCount]sortedList[denyRuleEntry]
 }

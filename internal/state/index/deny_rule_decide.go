@@ -79,7 +79,7 @@ func (r policyReader) walkCoveringRules(p *probe, visit func(*storedDenyRule)) {
 // evaluateDenyRule returns what one version answers to a check of subject that it covers: DENIED_BY_RULE,
 // or ALLOWED with a period around the reader's interval in which it does not deny.
 func (r policyReader) evaluateDenyRule(rule *storedDenyRule, subject reference) model.Decision {
-	effect := model.Decision{Reason: pb.Reason_ALLOWED, NotBefore: model.MinTime, ExpiresAt: model.MaxTime}
+	effect := unrestricted
 	validity := model.EvaluateValidity(rule.notBefore, rule.expiresAt, r.interval)
 	switch endedIndex := rule.endedIndex.Load(); {
 	case rule.createdIndex > r.horizon.Index:

@@ -7,7 +7,7 @@ import (
 )
 
 // storedGrant is a grant or a membership in the arena. Its block holds the references of
-// its path and its requested names, one link per action, this struct, and from rootOffset on the root of its pattern.
+// its path and its held names, one link per action, this struct, and from rootOffset on the root of its pattern.
 type storedGrant struct {
 	sequence  uint64
 	notBefore model.Time
@@ -35,6 +35,9 @@ const (
 	flagMembership
 	// flagActionSets is set if the grant or one of its ancestors names action sets.
 	flagActionSets
+	// flagOwnCondition is set if the grant names a condition, and flagConditions if it or one of its ancestors does.
+	flagOwnCondition
+	flagConditions
 
 	patternFlags = flagSubtree | flagWildcards
 )
@@ -63,7 +66,13 @@ func (g *storedGrant) getShape() model.Shape {
 func (g *storedGrant) getPath() []reference { return g.getReferences()[:g.pathLength] }
 
 // getRequestedNames returns the actions and the action sets that bound the links of a delegation, if it named a set.
-func (g *storedGrant) getRequestedNames() []reference { return g.getReferences()[g.pathLength:] }
+func (g *storedGrant) getRequestedNames() []reference { return g.getHeldNames()[:g.requestedCount] }
+
+// getConditions returns the grant's own condition, if it has one.
+func (g *storedGrant) getConditions() []reference { return g.getHeldNames()[g.requestedCount:] }
+
+// getHeldNames returns the requested names, and then the condition.
+func (g *storedGrant) getHeldNames() []reference { return g.getReferences()[g.pathLength:] }
 
 // getPrefixWords returns the number of words in a block that precede its storedGrant.
 func getPrefixWords(linkCount, referenceCount int) int { return linkCount + (referenceCount+1)/2 }

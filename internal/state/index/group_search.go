@@ -79,6 +79,7 @@ func (s *groupSearch) finishSearch(hasGrantees bool, decision *model.Decision) {
 
 // updateDecision combines a denial by the subject's own grants with the grants of its groups.
 func (s *groupSearch) updateDecision(decision *model.Decision) {
+	s.reader.conditions.selectProbe(s.probe)
 	directIndex := decision.ChangedIndex
 	s.lowestRank = s.probe.directRank + 1
 	if s.probe.directRank == rankEnded {

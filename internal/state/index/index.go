@@ -41,6 +41,7 @@ type Index struct {
 
 	// The remaining fields belong to the writer.
 	DenyRuleWriter
+	ConditionWriter
 	lastSequence uint64
 	expiries     expiryQueue
 	// reclaimedBefore is a time such that no grant with an earlier expiry is stored.
@@ -68,6 +69,7 @@ func newIndex(regions *allocator.Memory, zeroed *header) *Index {
 	x.format = headerFormat
 	x.hasher = newHasher()
 	x.DenyRuleWriter = DenyRuleWriter{index: x, currentVersions: map[string]reference{}}
+	x.ConditionWriter = ConditionWriter{index: x}
 	x.cascadeCount.Store(1)
 	x.expiries = expiryQueue{arena: &x.arena, pages: map[int64]*expiryPage{}}
 	x.writerBatch = Batch{index: x, allocateBlock: x.arena.AllocateBlock}

@@ -11,19 +11,21 @@ import (
 
 // The sizes of the structs in the arena.
 const (
-	wordBytes       = allocator.WordBytes
-	cacheLineBytes  = allocator.CacheLineBytes
-	edgeBytes       = unsafe.Sizeof(edge{})
-	rootOffset      = int(unsafe.Offsetof(storedGrant{}.useCount)) + 1
-	actionSetWords  = reference(unsafe.Sizeof(actionSet{}) / wordBytes)
-	groupWords      = reference(unsafe.Sizeof(groupNode{}) / wordBytes)
-	nameBytes       = int(unsafe.Sizeof(name{}))
-	trieNodeBytes   = int(unsafe.Sizeof(trieNode{}))
-	renewalBytes    = int(unsafe.Sizeof(renewal{}))
-	denyRuleBytes   = int(unsafe.Sizeof(storedDenyRule{}))
-	nodeBytes       = int(unsafe.Sizeof(treeNode{}))
-	scanResultWords = unsafe.Sizeof(scanResult{}) / wordBytes
-	scanCacheBytes  = int(unsafe.Sizeof(scanCache{}))
+	wordBytes             = allocator.WordBytes
+	cacheLineBytes        = allocator.CacheLineBytes
+	edgeBytes             = unsafe.Sizeof(edge{})
+	rootOffset            = int(unsafe.Offsetof(storedGrant{}.useCount)) + 1
+	actionSetWords        = reference(unsafe.Sizeof(actionSet{}) / wordBytes)
+	groupWords            = reference(unsafe.Sizeof(groupNode{}) / wordBytes)
+	nameBytes             = int(unsafe.Sizeof(name{}))
+	trieNodeBytes         = int(unsafe.Sizeof(trieNode{}))
+	renewalBytes          = int(unsafe.Sizeof(renewal{}))
+	conditionHeadWords    = reference(unsafe.Sizeof(conditionHead{}) / wordBytes)
+	conditionVersionBytes = int(unsafe.Sizeof(conditionVersion{}))
+	denyRuleBytes         = int(unsafe.Sizeof(storedDenyRule{}))
+	nodeBytes             = int(unsafe.Sizeof(treeNode{}))
+	scanResultWords       = unsafe.Sizeof(scanResult{}) / wordBytes
+	scanCacheBytes        = int(unsafe.Sizeof(scanCache{}))
 )
 
 // headerFormat tells an index from other memory. It is no version: a reader must run the writer's executable.
@@ -53,6 +55,14 @@ func (a *arena) getActionSet(name reference) *actionSet {
 
 func (a *arena) getDenyRule(ref reference) *storedDenyRule {
 	return (*storedDenyRule)(a.GetAddress(ref))
+}
+
+func (a *arena) getConditionHead(name reference) *conditionHead {
+	return (*conditionHead)(a.GetAddress(name - conditionHeadWords))
+}
+
+func (a *arena) getConditionVersion(ref reference) *conditionVersion {
+	return (*conditionVersion)(a.GetAddress(ref))
 }
 
 // getRenewal decodes a negative storedGrant.expiry.
@@ -94,6 +104,9 @@ func (g *storedGrant) getLinks() []link {
 
 func (g *storedGrant) getReferences() []reference {
 	referenceCount := int(g.pathLength) + int(g.requestedCount)
+	if g.hasFlag(flagOwnCondition) {
+		referenceCount++
+	}
 	offset := -getPrefixWords(int(g.linkCount), referenceCount) * wordBytes
 	return unsafe.Slice((*reference)(unsafe.Add(unsafe.Pointer(g), offset)), referenceCount)
 }

@@ -2,6 +2,7 @@ package index
 
 import (
 	"math"
+	"strings"
 	"sync/atomic"
 
 	"polaris.example/grantd/internal/model"
@@ -34,6 +35,9 @@ func getNamePrefixWords(text string) reference {
 	}
 	if isActionSetKey(text) {
 		return actionSetWords
+	}
+	if strings.HasPrefix(text, conditionPrefix) {
+		return conditionHeadWords
 	}
 	return 0
 }

@@ -116,6 +116,7 @@ func (x *Index) Reclaim(floor model.Time, budget int) {
 	x.versions.discardRenewals(&x.grants, budget)
 	x.discardActionChanges(budget)
 	x.discardDenyRules(budget)
+	x.discardConditions(budget)
 	filterWriter{x}.propagateAncestors(propagationStepsPerReclaim)
 	x.heldNames = releaseLast(x.heldNames, budget, x.releaseName)
 	x.droppedGrants = releaseLast(x.droppedGrants, budget, x.releaseGrant)
@@ -183,8 +184,8 @@ func (x *Index) releaseGrant(ref reference) {
 	for _, member := range grant.getLinks() {
 		x.releaseName(member.name)
 	}
-	for _, requested := range grant.getRequestedNames() {
-		x.releaseName(requested)
+	for _, name := range grant.getHeldNames() {
+		x.releaseName(name)
 	}
 	releaseActionLimits(x, grant.sequence)
 	x.releaseName(grant.subject)

@@ -47,6 +47,9 @@ func (s *Snapshot) copyPermission(grant *storedGrant) model.Permission {
 	for _, name := range grant.getRequestedNames() {
 		appendName(&permission.RequestedActions, &permission.RequestedActionSets, name)
 	}
+	for _, name := range grant.getConditions() {
+		permission.Condition = s.copyName(name)[len(conditionPrefix):]
+	}
 	return permission
 }
 

@@ -108,7 +108,7 @@ type versionWindow struct {
 	// sampledIndex was applied by sampledFloor, and is the next oldestIndex.
 	sampledIndex uint64
 	sampledFloor model.Time
-	// policyIndex is the last log index that ended a version of a deny rule.
+	// policyIndex is the last log index that ended a version of a deny rule or a condition.
 	policyIndex uint64
 	// These have the changes whose previous version is still stored, in log order.
 	renewals      []queuedRenewal

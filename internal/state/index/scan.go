@@ -17,6 +17,8 @@ const (
 	rankNone rank = iota
 	rankEnded
 	rankNotYetValid
+	rankConditionFailed
+	rankContextMissing
 	rankUncertain
 	rankAllowed
 )
@@ -40,6 +42,9 @@ type reader struct {
 	// With recordsMemberships, requiredMemberships collects the memberships that allows depend on, apart from the paths to their grants.
 	recordsMemberships  bool
 	requiredMemberships []model.ID
+	conditions          conditionScope
+	// lacksContext is set once a grant has answered CONTEXT_MISSING.
+	lacksContext bool
 }
 
 func newReader(x *Index, at model.Horizon, interval model.Interval) reader {
@@ -116,7 +121,7 @@ type scanResult struct {
 
 type scan struct {
 	scanResult
-	// isOutdated is set if a write that the reader must not see has affected a link. The result is then not cached.
+	// isOutdated is set if a condition, or a write that the reader must not see, has affected a link. The result is then not cached.
 	isOutdated bool
 	// isFinished is set if no later link can change the result.
 	isFinished bool
@@ -211,6 +216,9 @@ func (r *reader) rankLink(ref reference, current *scan) candidate {
 	}
 	expiresAt, _, isSuperseded := r.getExpiry(grant)
 	grantRank := r.rankGrant(grant, expiresAt, &current.required)
+	if grant.hasFlag(flagConditions) && grantRank >= rankUncertain {
+		grantRank = min(grantRank, policyReader{r}.rankConditions(grant, current))
+	}
 	current.isOutdated, current.isFinished = current.isOutdated || isSuperseded, grantRank == rankAllowed
 	return candidate{grant.sequence, ref, grantRank}
 }

@@ -56,6 +56,8 @@ type contentHeader struct {
 	cascadeCount atomic.Uint64
 	// hasGroupGrants is set once a group has had a grant.
 	hasGroupGrants atomic.Bool
+	// everyone is the name of model.EveryoneGroup once that has had a grant. It holds one use of the name.
+	everyone atomic.Uint32
 	// finishedRoundCount counts the times that Index.propagation has become empty.
 	finishedRoundCount atomic.Uint64
 	// unpropagatedDescendants has the groups that the descendantFilter of an ancestor may lack.

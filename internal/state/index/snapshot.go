@@ -30,7 +30,7 @@ func (s *Snapshot) Close() { s.reader.index.leaveEpoch(s.readerCount) }
 // GetChangedIndex returns the latest index that any result so far depends on.
 func (s *Snapshot) GetChangedIndex() uint64 { return s.changedIndex }
 
-// IsOutdated reports whether a result needed a version of an action set or a deny rule that is no longer stored.
+// IsOutdated reports whether a result needed a version of an action set, a deny rule or a condition that is no longer stored.
 func (s *Snapshot) IsOutdated() bool { return s.reader.lacksVersion }
 
 // Link is a membership on a path.
@@ -123,25 +123,28 @@ func (s *Snapshot) FindContinuousExpiry(query model.Query, expiresAt model.Time)
 	return expiresAt
 }
 
-// FindPatternAccess is FindGrantedAccess among the grants with exactly this pattern.
-func (s *Snapshot) FindPatternAccess(subject, action string, pattern model.Pattern) Access {
+// FindPatternAccess is FindGrantedAccess among the grants with exactly this pattern. It ignores query.Resource.
+func (s *Snapshot) FindPatternAccess(query model.Query, pattern model.Pattern) Access {
 	r := &s.reader
-	root, _ := pattern.SplitRoot()
-	p := probe{Query: model.Query{Subject: subject, Action: action, Resource: root}}
+	query.Resource, _ = pattern.SplitRoot()
+	p := probe{Query: query}
 	r.startProbe(&p)
-	if r.findSubject(&p); p.subject == 0 {
-		return Access{Decision: model.Decision{Reason: pb.Reason_NO_GRANT}}
-	}
+	r.findSubject(&p)
 	key := r.index.hasher.newPatternKey(p.getPath(), pattern.GetShape())
 	p.keys[0], p.keyCount = key, 1
 	p.keys[0].classes = 1<<classCount - 1
-	var decision model.Decision
-	r.decideDirectly(&p, &decision)
-	space := acquireWorkspace()
+	decision, space := model.Decision{Reason: pb.Reason_NO_GRANT}, acquireWorkspace()
 	defer space.releaseWorkspace()
-	search := groupSearch{reader: r, space: space, probe: &p, grantees: &space.grantees[0], recordsPath: true}
-	search.grantees.setPattern(key)
-	search.finishSearch(search.findGrantees(), &decision)
+	if p.subject != 0 {
+		r.decideDirectly(&p, &decision)
+		search := groupSearch{reader: r, space: space, probe: &p, grantees: &space.grantees[0], recordsPath: true}
+		search.grantees.setPattern(key)
+		search.finishSearch(search.findGrantees(), &decision)
+	}
+	hasEveryone := r.index.everyone.Load() != 0
+	if hasEveryone && decision.Reason != pb.Reason_ALLOWED && (policyReader{r}).searchEveryoneGrants(&p, p.getKeys(), &decision) {
+		return s.newAccess(decision, nil)
+	}
 	return s.newAccess(decision, space.ascent.path)
 }
 
@@ -227,10 +230,10 @@ func (s *Snapshot) ListCoveringPatterns(path string, maxCount int) (patterns []s
 // ListGrantees returns subject, and then the sorted keys of its groups that may have grants.
 func (s *Snapshot) ListGrantees(subject string) []string {
 	blocks := s.reader.arena
-	return s.listGrantees(subject, s.hasValidMembership, func(group reference) bool {
+	return s.reader.index.insertEveryone(s.listGrantees(subject, s.hasValidMembership, func(group reference) bool {
 		grantee := blocks.getName(group)
 		return grantee.patternLengths[classNamed].Load()|grantee.patternLengths[classShared].Load() != 0 || !grantee.templates.isEmpty()
-	})
+	}))
 }
 
 // ListPathGrantees is ListGrantees for the groups, former ones too, that may have a grant of any action on a valid path.
@@ -251,9 +254,9 @@ func (s *Snapshot) ListPathGrantees(subject, path string) []string {
 	for position := 0; position < len(grantees.keys) && isListed; position++ {
 		isListed = r.arena.walkTree(r.findPatternTree(&grantees.keys[position], &p), 0, addGrantee)
 	}
-	return s.listGrantees(subject,
+	return r.index.insertEveryone(s.listGrantees(subject,
 		func(next edge) bool { return !isListed || candidates.mayBeAbove(r.arena, &next) },
-		func(group reference) bool { return !isListed || isGrantee[group] })
+		func(group reference) bool { return !isListed || isGrantee[group] }))
 }
 
 func (s *Snapshot) listGrantees(subject string, isFollowed func(edge) bool, isListed func(group reference) bool) []string {

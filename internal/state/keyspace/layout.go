@@ -17,8 +17,9 @@ import (
 //	G name                             pb.Group
 //	H name                             wire.StoredGroupRoot
 //	K shard(1)                         wire.StoredDependencies
-//	N                                  pb.DenyRule: only changed_index, that of the last end of a version of a deny rule
+//	N                                  pb.DenyRule: only changed_index, that of the last end of a deny rule or a condition
 //	N name                             pb.DenyRule
+//	O name                             pb.Condition
 //	Q subject                          wire.StoredQuota
 //	R due second(8) ID                 wire.StoredPurgeFrame: a revocation to purge
 //	T token ID(48) subject             empty: a bearer token that subject has revoked
@@ -65,6 +66,7 @@ const (
 	PrefixGroupRoot          = 'H'
 	PrefixDependencies       = 'K'
 	PrefixDenyRule           = 'N'
+	PrefixCondition          = 'O'
 	PrefixQuota              = 'Q'
 	PrefixPurge              = 'R'
 	PrefixRevokedToken       = 'T'

@@ -20,8 +20,7 @@ func (r *Reader) ListDenyRules(caller *wire.Caller, request *pb.ListDenyRulesReq
 		return nil, r.finishQuery(0, refusal)
 	}
 	for _, rule := range r.summary.ListDenyRules() {
-		isSelected := rule.Name > request.GetPageToken() && rule.Name == cmp.Or(request.GetName(), rule.Name)
-		if isSelected && !result.addCandidate(rule, rule.Name, !r.summary.HasDenyRuleExpired(rule)) {
+		if isNameSelected(rule.Name, request) && !result.addCandidate(rule, rule.Name, !r.summary.HasDenyRuleExpired(rule)) {
 			break
 		}
 	}
@@ -80,7 +79,8 @@ func (s denyRuleSet) restrictAccess(subject string, actions []string, pattern mo
 			result.expiresAt = min(result.expiresAt, startsAt)
 			continue
 		}
-		isCovered := rulePattern.Covers(pattern)
+		// A grant to everyone still allows the members of the excepted groups.
+		isCovered := rulePattern.Covers(pattern) && (subject != model.EveryoneGroup || len(rule.ExceptGroups) == 0)
 		if isCovered {
 			result.actions = slices.DeleteFunc(slices.Clone(result.actions), func(action string) bool { return entity.HasAction(rule.Actions, action) })
 		}

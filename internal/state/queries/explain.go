@@ -21,7 +21,8 @@ const maxCandidateCount = 20
 
 // reasonsByRelevance orders candidates from the nearest to an allow to the farthest.
 var reasonsByRelevance = []pb.Reason{
-	pb.Reason_ALLOWED, pb.Reason_VALIDITY_UNCERTAIN, pb.Reason_NOT_YET_VALID, pb.Reason_REVOKED, pb.Reason_EXPIRED, pb.Reason_NO_GRANT,
+	pb.Reason_ALLOWED, pb.Reason_VALIDITY_UNCERTAIN, pb.Reason_CONTEXT_MISSING, pb.Reason_CONDITION_FAILED,
+	pb.Reason_NOT_YET_VALID, pb.Reason_REVOKED, pb.Reason_EXPIRED, pb.Reason_NO_GRANT,
 }
 
 // validityExplanations has format strings that take not_before and expires_at.
@@ -39,6 +40,7 @@ type candidate struct {
 	membership index.Access
 	// grantReason does not take the path into account.
 	reason, grantReason pb.Reason
+	conditions          index.ConditionOutcome
 }
 
 // getStart returns the latest start among the grant and its path.
@@ -46,9 +48,9 @@ func (c candidate) getStart() model.Time {
 	return max(c.GetValidity().NotBefore, c.membership.NotBefore)
 }
 
-// getExpiry returns the earliest end among the grant and its path.
+// getExpiry returns the earliest end among the grant, its path and the conditions that hold.
 func (c candidate) getExpiry() model.Time {
-	return min(c.GetValidity().ExpiresAt, c.membership.ExpiresAt)
+	return min(c.GetValidity().ExpiresAt, c.membership.ExpiresAt, c.conditions.ExpiresAt)
 }
 
 // explainer finds and describes the grants that bear on one subject and path.
@@ -75,8 +77,8 @@ func authorizeExplanation(r *Reader, caller *wire.Caller, subject string) *apier
 // ExplainCheck decides a check and lists the grants of the subject and its groups that cover
 // its path. An auditor sees their whole chains, and others only what they may read.
 func (r *Reader) ExplainCheck(caller *wire.Caller, request *pb.CheckRequest, interval model.Interval) (*pb.ExplainResponse, error) {
-	query := model.Query{Subject: request.GetSubject(), Action: request.GetAction(), Resource: request.GetResource()}
-	if refusal := cmp.Or(model.ValidateQuery(query), authorizeExplanation(r, caller, query.Subject)); refusal != nil {
+	query, refusal := model.NewQuery(request)
+	if refusal = cmp.Or(refusal, authorizeExplanation(r, caller, query.Subject)); refusal != nil {
 		return nil, r.finishQuery(0, refusal)
 	}
 	e := newExplainer(r, caller, query, interval)
@@ -165,7 +167,7 @@ func (e *explainer) findPathTo(grantee string) index.Access {
 }
 
 func findPathToGrantee(snapshot *index.Snapshot, subject, grantee string) index.Access {
-	if group, isGroup := model.ParseGroupKey(grantee); isGroup {
+	if group, isGroup := model.ParseGroupKey(grantee); isGroup && group != model.EveryoneGroup {
 		return snapshot.FindMembership(subject, group)
 	}
 	return index.Access{Decision: model.Decision{Reason: pb.Reason_ALLOWED, NotBefore: model.MinTime, ExpiresAt: model.MaxTime}}
@@ -225,6 +227,13 @@ func (e *explainer) evaluateCandidate(g entity.Grant, membership index.Access) c
 	default:
 		c.grantReason = model.EvaluateValidity(period.NotBefore, period.ExpiresAt, e.interval)
 	}
+	c.conditions = e.snapshot.EvaluateConditions(g.ID, index.ConditionQuery{Subject: e.query.Subject, Context: e.query.Context})
+	if model.CompareReasons(c.conditions.Reason, c.grantReason) > 0 {
+		c.grantReason = c.conditions.Reason
+	}
+	if c.grantReason != pb.Reason_ALLOWED {
+		c.conditions.ExpiresAt = model.MaxTime
+	}
 	// As in a check, a grant that has ended answers alone.
 	c.reason = c.grantReason
 	if !hasEnded(c.reason) && model.CompareReasons(membership.Reason, c.reason) > 0 {
@@ -263,6 +272,8 @@ func (e *explainer) explainCandidate(c candidate) *pb.ExplainedGrant {
 		result.Explanation = "the action sets of its origin no longer include " + model.Quote(e.query.Action)
 	case c.reason == pb.Reason_NO_GRANT:
 		result.Explanation = "its actions do not include " + model.Quote(e.query.Action)
+	case c.reason != pb.Reason_ALLOWED && c.reason == c.conditions.Reason:
+		result.Explanation = c.conditions.Explanation
 	case isSuspended:
 		result.Explanation = "it is suspended after a data loss, until an admin accepts the grants"
 	case c.reason != pb.Reason_REVOKED && ended.ID == c.ID && notBefore >= expiresAt:

@@ -115,7 +115,7 @@ func validateListRequest(request *pb.ListGrantsRequest) (after model.ID, failure
 		}
 	}
 	if request.GetGroup() != "" {
-		failure = validation.ValidateGrantee(request.GetSubject(), validation.GroupField, request.GetGroup())
+		failure = validation.ValidateGrantHolder(request.GetSubject(), request.GetGroup())
 	}
 	if request.GetIncludeInherited() && request.GetParentGrantId() != "" {
 		failure = apierror.NewInvalid(includeInheritedField, "cannot be combined with parent_grant_id")

@@ -40,7 +40,7 @@ func listSubjects(
 	); refusal != nil {
 		return nil, r.finishQuery(0, refusal)
 	}
-	p, refusal := openLookupPage(r, interval, request.PageSize, request.PageToken,
+	p, refusal := openLookupPage(r, interval, request,
 		listTokenFields(request.AllGrants, "", query.Action, query.Resource, request.SubjectPrefix)...)
 	if refusal != nil {
 		return nil, r.finishQuery(0, refusal)
@@ -48,6 +48,7 @@ func listSubjects(
 	defer p.closeSnapshots()
 	p.allGrants = newAllGrantsLookup(r, request.AllGrants)
 	p.setScope(r, model.Pattern{Text: query.Resource})
+	query.Context = p.checkContext
 	patterns, refusal := listCoveringPatterns(p.first, "resource", query.Resource)
 	if refusal != nil {
 		return nil, r.finishQuery(0, refusal)
@@ -62,7 +63,9 @@ func listSubjects(
 	if err != nil {
 		return nil, err
 	}
-	return &pb.ListSubjectsResponse{Subjects: p.results, NextPageToken: nextToken, Index: r.GetChangedIndex()}, nil
+	return &pb.ListSubjectsResponse{
+		Subjects: p.results, NextPageToken: nextToken, Index: r.GetChangedIndex(), ContextMissing: p.first.LacksContext(),
+	}, nil
 }
 
 // listCoveringPatterns returns the resources under which the grants that cover path are listed.
@@ -102,10 +105,25 @@ func (p *lookupPage) addGrantSubjects(id model.ID, query model.Query, subjectPre
 		return true
 	}
 	grantee, _, _ := p.first.FindValidGrant(id, query.Action)
+	if grantee == model.GetGroupKey(model.EveryoneGroup) {
+		if !visit(nil, "") {
+			return false
+		}
+		p.addEveryone(id, query.Action)
+		return true
+	}
 	if group, isGroup := model.ParseGroupKey(grantee); isGroup {
 		return visit(start, "") && p.first.WalkMembers(group, start, visit)
 	}
 	return visit(nil, grantee)
+}
+
+// addEveryone lists a grant to model.EveryoneGroup under that name, because the cluster does not know all subjects.
+func (p *lookupPage) addEveryone(id model.ID, action string) {
+	if _, _, isValid := p.current.FindValidGrant(id, action); isValid {
+		record, _ := p.current.FindRecord(id)
+		p.addResult(model.EveryoneGroup, action, index.Access{Decision: model.Decision{GrantID: id, ExpiresAt: record.ExpiresAt}})
+	}
 }
 
 // ListResources returns one page of the patterns on which a check would allow. Listing another subject's requires the auditor role.
@@ -133,7 +151,7 @@ func listResources(
 	if refusal != nil {
 		return nil, r.finishQuery(0, refusal)
 	}
-	p, refusal := openLookupPage(r, interval, request.PageSize, request.PageToken,
+	p, refusal := openLookupPage(r, interval, request,
 		listTokenFields(request.AllGrants, subject, action, within)...)
 	if refusal != nil {
 		return nil, r.finishQuery(0, refusal)
@@ -146,7 +164,9 @@ func listResources(
 	if err != nil {
 		return nil, err
 	}
-	return &pb.ListResourcesResponse{Resources: p.results, NextPageToken: nextToken, Index: r.GetChangedIndex()}, nil
+	return &pb.ListResourcesResponse{
+		Resources: p.results, NextPageToken: nextToken, Index: r.GetChangedIndex(), ContextMissing: p.first.LacksContext(),
+	}, nil
 }
 
 func (p *lookupPage) addResources(listings tables.ListingTable, subject, action string, within model.Pattern) {
@@ -185,7 +205,7 @@ func (p *lookupPage) addGrantResource(id model.ID, subject, action string, withi
 		if p.allGrants != nil {
 			return p.allGrants.findAccess(s, subject, action)
 		}
-		return s.FindPatternAccess(subject, action, pattern)
+		return s.FindPatternAccess(model.Query{Subject: subject, Action: action, Context: p.checkContext}, pattern)
 	}
 	p.addIfChosen(subject, action, findAccess, func(a index.Access) bool { return a.GrantID == id })
 }
@@ -202,11 +222,12 @@ func (r *Reader) ListActions(
 func listActions(
 	r *Reader, caller *wire.Caller, request *pb.ListActionsRequest, interval model.Interval,
 ) (*pb.ListActionsResponse, error) {
-	query := model.Query{Subject: request.GetSubject(), Resource: request.GetResource()}
+	checkContext, contextFailure := model.NewContext(request.GetContext())
+	query := model.Query{Subject: request.GetSubject(), Resource: request.GetResource(), Context: checkContext}
 	pageSize, refusal := resolvePageSize(request.GetPageSize())
 	if refusal = cmp.Or(
 		refusal, model.ValidateSubject("subject", query.Subject), model.ValidateResourcePath("resource", query.Resource),
-		authorizeExplanation(r, caller, query.Subject),
+		contextFailure, authorizeExplanation(r, caller, query.Subject),
 	); refusal != nil {
 		return nil, r.finishQuery(0, refusal)
 	}
@@ -214,7 +235,8 @@ func listActions(
 	defer e.snapshot.Close()
 	isAllowed := map[string]bool{}
 	if !e.walkCoveringGrants(false, func(g entity.Grant, membership index.Access) {
-		if r.observeGrant(g) != 0 {
+		outcome := e.snapshot.EvaluateConditions(g.ID, index.ConditionQuery{Subject: query.Subject, Context: checkContext})
+		if r.observeGrant(g) != 0 || outcome.Reason != pb.Reason_ALLOWED {
 			return
 		}
 		for _, action := range r.view.ActionSets.ExpandActions(g.Actions, g.ActionSets) {
@@ -237,7 +259,7 @@ func listActions(
 	if err := r.finishQuery(e.snapshot.GetChangedIndex(), refusal); err != nil {
 		return nil, err
 	}
-	response := &pb.ListActionsResponse{Actions: remaining.actions, Index: r.GetChangedIndex()}
+	response := &pb.ListActionsResponse{Actions: remaining.actions, Index: r.GetChangedIndex(), ContextMissing: e.snapshot.LacksContext()}
 	if slices.Contains(remaining.actions, model.AllActions) {
 		for _, exclusion := range remaining.exclusions {
 			response.DeniedActions = append(response.DeniedActions, exclusion.Actions...)

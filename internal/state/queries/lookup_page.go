@@ -1,11 +1,13 @@
 package queries
 
 import (
+	"cmp"
 	"encoding/base64"
 	"strings"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+	"google.golang.org/protobuf/types/known/structpb"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
@@ -39,7 +41,8 @@ type lookupPage struct {
 	token   *wire.LookupToken
 	buckets []keyspace.Bucket
 	// allGrants is nil unless the request has all_grants.
-	allGrants *allGrantsLookup
+	allGrants    *allGrantsLookup
+	checkContext model.Context
 	// scope is the path or the pattern that the request asks about.
 	scope model.Pattern
 	// denyRules are those of current. They filter the results, and have no part in the choice of a path.
@@ -50,15 +53,19 @@ type lookupPage struct {
 	isFull                                           bool
 }
 
-// openLookupPage starts the page that encodedToken names, for a request with these fields. The caller must close it.
-func openLookupPage(
-	r *Reader,
-	interval model.Interval,
-	pageSize uint32,
-	encodedToken string,
-	fields ...string,
-) (*lookupPage, *apierror.Error) {
-	resultCount, refusal := resolvePageSize(pageSize)
+type lookupRequest interface {
+	optionalPageRequest
+	GetContext() *structpb.Struct
+}
+
+// openLookupPage starts the page of a request with these fields. The caller must close it.
+func openLookupPage(r *Reader, interval model.Interval, request lookupRequest, fields ...string) (*lookupPage, *apierror.Error) {
+	resultCount, sizeFailure := resolvePageSize(request.GetPageSize())
+	checkContext, contextFailure := model.NewContext(request.GetContext())
+	if checkContext != (model.Context{}) {
+		fields = append(fields, string(checkContext.GetEncoding()))
+	}
+	encodedToken, refusal := request.GetPageToken(), cmp.Or(sizeFailure, contextFailure)
 	token := &wire.LookupToken{
 		RequestHash: xxhash.Sum64String(strings.Join(fields, "\x00")),
 		Index:       r.summary.Index, EarliestUnixNanos: int64(interval.Earliest), LatestUnixNanos: int64(interval.Latest),
@@ -73,7 +80,7 @@ func openLookupPage(
 	p := &lookupPage{
 		first: r.view.Graph.OpenSnapshot(model.Horizon{Index: token.Index, Floor: min(r.summary.Floor, firstInterval.Earliest)}, firstInterval),
 		meter: &r.view.Meter, token: token, buckets: r.view.Listings.ListBuckets(keyspace.GetLastEndedBucket(firstInterval.Earliest)),
-		remainingResults: resultCount, remainingSteps: maxLookupSteps, remainingBytes: maxPageBytes,
+		remainingResults: resultCount, remainingSteps: maxLookupSteps, remainingBytes: maxPageBytes, checkContext: checkContext,
 	}
 	p.current = p.first
 	if encodedToken != "" {
@@ -125,7 +132,19 @@ func (p *lookupPage) addIfChosen(subject, action string, findAccess func(*index.
 	if p.current != p.first {
 		found = findAccess(p.current)
 	}
-	if found.Reason != pb.Reason_ALLOWED {
+	if found.Reason == pb.Reason_ALLOWED {
+		p.addResult(subject, action, found)
+	}
+}
+
+// addResult lists a valid grant and path, unless conditions or deny rules leave nothing of them.
+func (p *lookupPage) addResult(subject, action string, found index.Access) {
+	query := index.ConditionQuery{Context: p.checkContext, SkipsExpressions: p.allGrants != nil && p.checkContext == model.Context{}}
+	if subject != model.EveryoneGroup {
+		query.Subject = subject
+	}
+	outcome := p.current.EvaluateConditions(found.GrantID, query)
+	if outcome.Reason != pb.Reason_ALLOWED {
 		return
 	}
 	_, pattern, _ := p.current.FindValidGrant(found.GrantID, action)
@@ -135,8 +154,8 @@ func (p *lookupPage) addIfChosen(subject, action string, findAccess func(*index.
 	}
 	result := &pb.Access{
 		Subject: subject, Resource: pattern.Text, HasWildcards: pattern.HasWildcards,
-		GrantId: found.GrantID.String(), Path: convertPath(found.Path), ExpiresAt: min(found.ExpiresAt, remaining.expiresAt).ToProto(),
-		Exclusions: remaining.exclusions,
+		GrantId: found.GrantID.String(), Path: convertPath(found.Path), Exclusions: remaining.exclusions, Conditions: outcome.Names,
+		ExpiresAt: min(found.ExpiresAt, remaining.expiresAt, outcome.ExpiresAt).ToProto(),
 	}
 	if p.allGrants != nil {
 		result.Actions = remaining.actions
@@ -183,7 +202,7 @@ func (p *lookupPage) closeSnapshots() {
 func (p *lookupPage) finishPage(r *Reader) (nextToken string, err error) {
 	if p.first.IsOutdated() {
 		return "", r.finishQuery(0, apierror.NewForField(apierror.FailedPrecondition, pageTokenField,
-			"an action set has changed since the first page; start again without a token"))
+			"an action set has changed since the first page, or a condition has; start again without a token"))
 	}
 	if p.isFull {
 		data, _ := p.token.MarshalVT() // The generated encoder has no failing case for this message.

@@ -70,7 +70,7 @@ func (v visibilityRules) isInIssuerScope(g entity.Grant, issuer *wire.Caller) bo
 func (v visibilityRules) canSeeGroupGrants(caller *wire.Caller, group string) bool {
 	v.changedIndex = v.summary.Index
 	_, isMember := v.view.Groups.FindPathAtFloor(caller.GetSubject(), group)
-	return isMember || v.view.Groups.IsAdministrator(caller, v.view.Groups.GetGroup(group))
+	return isMember || group == model.EveryoneGroup || v.view.Groups.IsAdministrator(caller, v.view.Groups.GetGroup(group))
 }
 
 // canReadGrant is CanSeeGrant, and also accepts the grants of the caller's groups.

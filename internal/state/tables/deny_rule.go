@@ -104,9 +104,14 @@ func (w DenyRuleWriter) removeExceptGroup(group string) {
 	}
 }
 
+// recordPolicyEnd stores the index at which a deny rule or a condition has left the store.
+func (w DenyRuleWriter) recordPolicyEnd() {
+	w.transaction.putValue(newDenyRuleKey(""), &pb.DenyRule{ChangedIndex: w.transaction.Summary.Index})
+}
+
 func (w DenyRuleWriter) endVersion(rule *pb.DenyRule) {
 	t := w.transaction
-	t.putValue(newDenyRuleKey(""), &pb.DenyRule{ChangedIndex: t.Summary.Index})
+	w.recordPolicyEnd()
 	t.index.EndDenyRule(model.DenyRule{Name: rule.Name, Resource: rule.Resource, ChangedIndex: t.Summary.Index})
 }
 

@@ -94,5 +94,6 @@ func (w GroupWriter) PutGroup(group *pb.Group) {
 	w.transaction.putValue(newGroupKey(group.Name), group)
 	if group.DeletedIndex != 0 {
 		w.transaction.DenyRules.removeExceptGroup(group.Name)
+		w.transaction.Conditions.recordGroupDeletion(group.Name)
 	}
 }

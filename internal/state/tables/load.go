@@ -45,6 +45,7 @@ type indexWriter interface {
 	PutActionSet(set model.ActionSet)
 	AddDenyRule(rule model.DenyRule)
 	EndDenyRule(rule model.DenyRule)
+	PutCondition(next model.Condition)
 }
 
 // loadGlobalState writes all of the check index but the grants, which must precede it.
@@ -61,6 +62,9 @@ func (l loader) loadGlobalState(target indexWriter) {
 		return true
 	})
 	l.indexDenyRules(target)
+	for _, stored := range l.Summary.conditions {
+		target.PutCondition(toCondition(stored))
+	}
 	l.Summary.dataLoss.publishSuspension(target)
 }
 

@@ -39,6 +39,7 @@ type Summary struct {
 	closedIDs    []*wire.StoredClosedIDs
 	entitlements entitlementSet
 	denyRules    []*pb.DenyRule
+	conditions   []*pb.Condition
 	audit        auditlog.Chain
 	purge        purgeProgress
 	buckets      bucketSet
@@ -118,6 +119,7 @@ func (l loader) loadSummary() *Summary {
 		AccessChangedIndex: progress.AccessChangedIndex,
 		entitlements:       l.loadEntitlements(),
 		denyRules:          l.loadDenyRules(),
+		conditions:         l.loadConditions(),
 		audit:              auditlog.DecodeChain(progress.Audit),
 		purge:              decodePurgeProgress(progress.Purge),
 		buckets:            l.Listings.ListBuckets(0),

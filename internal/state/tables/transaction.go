@@ -28,6 +28,7 @@ type Transaction struct {
 	Groups       GroupWriter
 	ActionSets   ActionSetWriter
 	DenyRules    DenyRuleWriter
+	Conditions   ConditionWriter
 	Entitlements EntitlementWriter
 	Requests     RequestWriter
 	Quotas       QuotaWriter
@@ -87,6 +88,7 @@ func (t *Transaction) attachWriters() {
 	t.Groups = GroupWriter{t.View.Groups, t}
 	t.ActionSets = ActionSetWriter{t.View.ActionSets, t}
 	t.DenyRules = DenyRuleWriter{t}
+	t.Conditions = ConditionWriter{t}
 	t.Entitlements = EntitlementWriter{t}
 	t.Requests = RequestWriter{t.View.Requests, t}
 	t.Quotas = QuotaWriter{t.View.Quotas, t}

@@ -44,6 +44,14 @@ func ValidateGrantee(subject, field, group string) *apierror.Error {
 	}
 }
 
+// ValidateGrantHolder is ValidateGrantee for the field "group" of a grant, which may also be model.EveryoneGroup.
+func ValidateGrantHolder(subject, group string) *apierror.Error {
+	if subject == "" && group == model.EveryoneGroup {
+		return nil
+	}
+	return ValidateGrantee(subject, GroupField, group)
+}
+
 // ValidateEntryKind checks the kind of a provisioned entry.
 func ValidateEntryKind(field string, kind pb.DirectoryEntry_Kind) *apierror.Error {
 	if kind != pb.DirectoryEntry_USER && kind != pb.DirectoryEntry_GROUP {

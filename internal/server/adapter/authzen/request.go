@@ -2,6 +2,7 @@ package authzen
 
 import (
 	"cmp"
+	"encoding/json"
 	"strings"
 
 	"polaris.example/grantd/internal/model"
@@ -9,12 +10,12 @@ import (
 	"polaris.example/grantd/internal/model/mapping"
 )
 
-// evaluation is one question, or the defaults of a batch. Its context and the
-// properties of its entities are not decoded: a caller cannot supply the time.
+// evaluation is one question, or the defaults of a batch. The properties of its entities are not decoded.
 type evaluation struct {
-	Subject  *entity `json:"subject"`
-	Action   *action `json:"action"`
-	Resource *entity `json:"resource"`
+	Subject  *entity         `json:"subject"`
+	Action   *action         `json:"action"`
+	Resource *entity         `json:"resource"`
+	Context  json.RawMessage `json:"context"`
 }
 
 type entity struct {
@@ -42,7 +43,11 @@ type field struct {
 
 // mappedEvaluation is an evaluation in grantd's terms. A batch maps its defaults
 // only once, so its cost does not grow with their size times the number of items.
-type mappedEvaluation struct{ subject, action, resource field }
+type mappedEvaluation struct {
+	subject, action, resource field
+	checkContext              model.Context
+	contextError              *apierror.Error
+}
 
 // noDefaults refuses each entity that an evaluation omits.
 var noDefaults = mappedEvaluation{
@@ -62,12 +67,15 @@ func (m mappedEvaluation) overrideEntities(item evaluation) mappedEvaluation {
 	if item.Resource != nil {
 		m.resource = mapEntity("resource", item.Resource, formatResource)
 	}
+	if item.Context != nil && string(item.Context) != "null" {
+		m.checkContext, m.contextError = model.ParseContext(item.Context)
+	}
 	return m
 }
 
 func (m mappedEvaluation) getQuery() (model.Query, *apierror.Error) {
-	query := model.Query{Subject: m.subject.value, Action: m.action.value, Resource: m.resource.value}
-	if err := cmp.Or(m.subject.err, m.action.err, m.resource.err); err != nil {
+	query := model.Query{Subject: m.subject.value, Action: m.action.value, Resource: m.resource.value, Context: m.checkContext}
+	if err := cmp.Or(m.subject.err, m.action.err, m.resource.err, m.contextError); err != nil {
 		return query, err
 	}
 	return query, model.ValidateQuery(query)

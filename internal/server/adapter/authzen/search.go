@@ -37,6 +37,8 @@ type searchResponse struct {
 	Context struct {
 		Patterns   []string `json:"patterns,omitzero"`
 		AllActions bool     `json:"all_actions,omitzero"`
+		// Everyone reports a grant to all subjects. Required groups and deny rules can still restrict it.
+		Everyone bool `json:"everyone,omitzero"`
 		// These are what deny rules exclude from Patterns and from AllActions.
 		DeniedPatterns []string `json:"denied_patterns,omitzero"`
 		DeniedActions  []string `json:"denied_actions,omitzero"`
@@ -69,6 +71,9 @@ func (h handler) newSearchHandler(findResults func(*search, context.Context) err
 			cmp.Or(s.request.Page.Limit, maxPageLimit),
 			maxPageLimit,
 		)
+		if s.mapped.contextError != nil {
+			return s.mapped.contextError
+		}
 		if err := findResults(&s, request.Context()); err != nil {
 			return err
 		}
@@ -92,9 +97,12 @@ func (s *search) findSubjects(ctx context.Context) error {
 	page, err := s.permissions.ListSubjects(ctx, &pb.ListSubjectsRequest{
 		Resource: s.mapped.resource.value, Action: s.mapped.action.value, SubjectPrefix: prefix,
 		PageSize: s.request.Page.Limit, PageToken: s.request.Page.Token,
+		Context: s.mapped.checkContext.ToProto(),
 	})
 	for _, found := range page.GetSubjects() {
-		if id := strings.TrimPrefix(found.GetSubject(), prefix); id != "" {
+		if found.GetSubject() == model.EveryoneGroup {
+			s.response.Context.Everyone = true
+		} else if id := strings.TrimPrefix(found.GetSubject(), prefix); id != "" {
 			s.response.Results = append(s.response.Results, entity{s.request.Subject.Type, id})
 		}
 	}
@@ -111,6 +119,7 @@ func (s *search) findResources(ctx context.Context) error {
 	page, err := s.permissions.ListResources(ctx, &pb.ListResourcesRequest{
 		Subject: s.mapped.subject.value, Action: s.mapped.action.value, Within: prefix + model.AnySegment,
 		PageSize: s.request.Page.Limit, PageToken: s.request.Page.Token,
+		Context: s.mapped.checkContext.ToProto(),
 	})
 	idPosition, isListed := strings.Count(prefix, "/"), map[string]bool{}
 	for _, found := range page.GetResources() {
@@ -142,6 +151,7 @@ func (s *search) findActions(ctx context.Context) error {
 	}
 	page, err := s.permissions.ListActions(ctx, &pb.ListActionsRequest{
 		Subject: s.mapped.subject.value, Resource: s.mapped.resource.value, PageSize: s.request.Page.Limit, PageToken: s.request.Page.Token,
+		Context: s.mapped.checkContext.ToProto(),
 	})
 	s.response.Context.DeniedActions = page.GetDeniedActions()
 	for _, name := range page.GetActions() {

@@ -52,6 +52,10 @@ func parsePlainCheckRequest(message plainMessage) proxiedRequest {
 	}
 	result.resourcePrefix, _ = attributes.findMapValue(fieldExtensions, resourcePrefixSetting)
 	result.subjectPrefix, _ = attributes.findMapValue(fieldExtensions, subjectPrefixSetting)
+	contextHeaders, _ := attributes.findMapValue(fieldExtensions, contextHeadersSetting)
+	result.checkContext, result.contextError = mapContext(contextHeaders, func(header string) []string {
+		return getHeaderValues(request, strings.ToLower(header))
+	})
 	if name, isSet := attributes.findMapValue(fieldExtensions, subjectHeaderSetting); isSet {
 		result.identities = getHeaderValues(request, strings.ToLower(name))
 	} else {

@@ -57,6 +57,8 @@ func readWithLibrary(data []byte) (proxiedRequest, error) {
 	if name, isSet := settings[subjectHeaderSetting]; isSet {
 		identities = valuesByName[strings.ToLower(name)]
 	}
+	checkContext, contextError := mapContext(settings[contextHeadersSetting],
+		func(name string) []string { return valuesByName[strings.ToLower(name)] })
 	return proxiedRequest{
 		settings[resourcePrefixSetting],
 		settings[subjectPrefixSetting],
@@ -64,6 +66,8 @@ func readWithLibrary(data []byte) (proxiedRequest, error) {
 		request.GetMethod(),
 		request.GetPath(),
 		rawTarget,
+		checkContext,
+		contextError,
 	}, nil
 }
 

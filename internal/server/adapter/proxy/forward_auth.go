@@ -17,7 +17,7 @@ const (
 	targetHeader    = "X-Forwarded-Uri"
 )
 
-var settingNames = []string{resourcePrefixSetting, subjectHeaderSetting, subjectPrefixSetting}
+var settingNames = []string{resourcePrefixSetting, subjectHeaderSetting, subjectPrefixSetting, contextHeadersSetting}
 
 type forwardAuthHandler struct{ api *server.Server }
 
@@ -82,7 +82,10 @@ func parseSubrequest(subrequest *http.Request) (proxiedRequest, *apierror.Error)
 			return proxiedRequest{}, apierror.NewInvalid(name, "the header has %d values; expected 1", count)
 		}
 	}
+	checkContext, contextError := mapContext(settings.Get(contextHeadersSetting), subrequest.Header.Values)
 	return proxiedRequest{
+		checkContext:   checkContext,
+		contextError:   contextError,
 		resourcePrefix: settings.Get(resourcePrefixSetting),
 		subjectPrefix:  settings.Get(subjectPrefixSetting),
 		identities:     subrequest.Header.Values(settings.Get(subjectHeaderSetting)),

@@ -7,6 +7,7 @@
 package proxy
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 
@@ -24,6 +25,7 @@ const (
 	resourcePrefixSetting = "resource_prefix"
 	subjectHeaderSetting  = "subject_header"
 	subjectPrefixSetting  = "subject_prefix"
+	contextHeadersSetting = "context_headers"
 )
 
 // The headers that describe a verdict.
@@ -39,7 +41,10 @@ type proxiedRequest struct {
 	identities     []string
 	method, target string
 	// rawTarget has the original bytes of a target that Envoy may have changed, or is empty if Envoy did not send them.
-	rawTarget string
+	rawTarget    string
+	checkContext model.Context
+	// contextError is a fault of the setting context_headers.
+	contextError *apierror.Error
 }
 
 // verdict is the answer for a proxied request. Only http.StatusOK lets it pass.
@@ -68,13 +73,13 @@ func decideRequest(ctx context.Context, api *server.Server, request proxiedReque
 
 // mapRequest returns exactly one of a valid query, the verdict for a request that names none, and an error in the settings.
 func mapRequest(request proxiedRequest) (query model.Query, refusal verdict, err *apierror.Error) {
-	if err := model.ValidateResourcePath(resourcePrefixSetting, request.resourcePrefix); err != nil {
+	if err := cmp.Or(model.ValidateResourcePath(resourcePrefixSetting, request.resourcePrefix), request.contextError); err != nil {
 		return model.Query{}, verdict{}, err
 	}
 	if len(request.identities) != 1 || request.identities[0] == "" {
 		return model.Query{}, verdict{statusCode: http.StatusUnauthorized, reason: apierror.Unauthenticated}, nil
 	}
-	query = model.Query{Subject: request.subjectPrefix + request.identities[0], Action: request.method}
+	query = model.Query{Subject: request.subjectPrefix + request.identities[0], Action: request.method, Context: request.checkContext}
 	query.Resource, err = mapping.MapRequestTarget(request.resourcePrefix, request.target)
 	if err == nil {
 		err = model.ValidateQuery(query)

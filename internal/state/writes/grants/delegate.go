@@ -62,13 +62,14 @@ func (o delegateOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
 	}
 	if refusal = cmp.Or(
 		checkParentActive(e, parent), e.ActionSets.CheckNames(validation.ActionSetsField, o.ActionSets), validation.CheckExpandedActions(actions),
-		o.checkActionNames(e, parent),
+		o.checkActionNames(e, parent), e.Summary.CheckConditionName(conditionField, o.Condition),
 		o.checkScope(e, parent, actions[:min(len(actions), model.MaxActions)]), checkGrantee(e, o, tables.MaxDelegatedShapeCount), refusal,
 	); refusal != nil {
 		return refusal
 	}
 	created := newGrant(e, o, parent.ID, period)
-	if len(path) > 0 || len(o.ActionSets) > 0 {
+	created.InheritedConditions = listInheritedConditions(parent)
+	if len(path) > 0 || len(o.ActionSets) > 0 || len(created.InheritedConditions) > 0 {
 		created.Actions, created.ActionSets = model.CanonicalizeActions(actions), nil
 		for _, membership := range path {
 			created.PathKeys = append(created.PathKeys, membership.AppendKey(nil))

@@ -19,6 +19,9 @@ func (o grantOperation) GetImportContent() (uint32, []string) {
 	if len(o.ActionSets) > 0 {
 		fields = append(append(fields, ""), entity.SortDistinct(o.ActionSets)...)
 	}
+	if o.Condition != "" {
+		fields = append(fields, "", "", o.Condition)
+	}
 	return o.DelegationDepth, fields
 }
 

@@ -21,6 +21,7 @@ type grantRequest interface {
 	GetSubject() string
 	GetGroup() string
 	GetActionSets() []string
+	GetCondition() string
 	GetDelegationDepth() uint32
 	GetReason() string
 }
@@ -30,7 +31,8 @@ func validateGrantRequest(request grantRequest) *apierror.Error {
 		return apierror.NewForField(apierror.LimitExceeded, "delegation_depth", "is %d, and the limit is %d", depth, model.MaxDelegationDepth)
 	}
 	return cmp.Or(
-		validation.ValidateGrantee(request.GetSubject(), validation.GroupField, request.GetGroup()),
+		validation.ValidateGrantHolder(request.GetSubject(), request.GetGroup()),
+		validatePolicyFields(request),
 		model.ValidateResourcePattern("resource", request.GetResource()),
 		validation.ValidateActionsAndSets("", request.GetActions(), request.GetActionSets()),
 		validation.ValidateValidity(request),
@@ -67,6 +69,7 @@ func deriveGrant(
 		DelegationDepth:    request.GetDelegationDepth(),
 		Issuer:             e.Caller.GetSubject(),
 		Reason:             request.GetReason(),
+		Condition:          request.GetCondition(),
 	}
 	if !parent.IsZero() {
 		stored.ParentKey = parent.AppendKey(nil)
@@ -91,7 +94,7 @@ func storeGrant(e *execution.Context, created entity.Grant) {
 
 // checkGrantee refuses a subject that is suspended or spells a group, a group that does not exist, and a grantee with too many shapes.
 func checkGrantee(e *execution.Context, request grantRequest, maxShapeCount int) *apierror.Error {
-	if request.GetGroup() != "" {
+	if group := request.GetGroup(); group != "" && group != model.EveryoneGroup {
 		if _, refusal := e.Groups.FindLiveGroup(validation.GroupField, request.GetGroup()); refusal != nil {
 			return refusal
 		}
@@ -125,6 +128,7 @@ func (o grantOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
 		AuthorizeIssuerVerb(e, access.IssueGrant),
 		checkGrantee(e, o, tables.MaxIssuedShapeCount),
 		e.ActionSets.CheckNames(validation.ActionSetsField, o.ActionSets),
+		e.Summary.CheckConditionName(conditionField, o.Condition),
 		e.CheckActionsAreNoSets("actions", o.Actions),
 	); refusal != nil {
 		return PreferAlreadyImported(e, o, refusal)

@@ -13,3 +13,16 @@ type DenyRule struct {
 	// ChangedIndex is the log index that wrote this version.
 	ChangedIndex uint64
 }
+
+// Condition is one version of a named restriction of grants.
+type Condition struct {
+	Name string
+	// Expression is empty, or CEL as package condition defines it.
+	Expression string
+	// RequiredGroups has the groups of each of which the checked subject must be a member.
+	RequiredGroups []string
+	// IsDeleted is set once the condition or one of RequiredGroups is deleted. It then never holds.
+	IsDeleted bool
+	// ChangedIndex is the log index that wrote this version.
+	ChangedIndex uint64
+}
