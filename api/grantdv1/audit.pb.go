@@ -43,8 +43,10 @@ const (
 	// A pending request was withdrawn. A release is a GRANT_REVOKED with a request_id.
 	Change_REQUEST_CANCELED Change_Kind = 12
 	// The grants that a data loss suspended are usable again.
-	Change_GRANTS_ACCEPTED    Change_Kind = 13
-	Change_GRANT_RENEWED      Change_Kind = 20
+	Change_GRANTS_ACCEPTED Change_Kind = 13
+	Change_GRANT_RENEWED   Change_Kind = 20
+	// A requested grant now ends at expires_at, with the last membership that makes its grantee a requester.
+	Change_GRANT_SHORTENED    Change_Kind = 39
 	Change_GROUP_CREATED      Change_Kind = 21
 	Change_GROUP_DELETED      Change_Kind = 22
 	Change_MEMBER_ADDED       Change_Kind = 23
@@ -81,6 +83,7 @@ var (
 		12: "REQUEST_CANCELED",
 		13: "GRANTS_ACCEPTED",
 		20: "GRANT_RENEWED",
+		39: "GRANT_SHORTENED",
 		21: "GROUP_CREATED",
 		22: "GROUP_DELETED",
 		23: "MEMBER_ADDED",
@@ -110,6 +113,7 @@ var (
 		"REQUEST_CANCELED":     12,
 		"GRANTS_ACCEPTED":      13,
 		"GRANT_RENEWED":        20,
+		"GRANT_SHORTENED":      39,
 		"GROUP_CREATED":        21,
 		"GROUP_DELETED":        22,
 		"MEMBER_ADDED":         23,
@@ -1780,7 +1784,7 @@ const file_grantd_v1_audit_proto_rawDesc = "" +
 	"\x06change\x18\x04 \x01(\v2\x11.grantd.v1.ChangeR\x06change\x12P\n" +
 	"\x16refusals_omitted_until\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x14refusalsOmittedUntil\x12@\n" +
 	"\x12additional_changes\x18\x06 \x03(\v2\x11.grantd.v1.ChangeR\x11additionalChanges\x12#\n" +
-	"\rencoded_write\x18\a \x01(\fR\fencodedWrite\"\xe4\t\n" +
+	"\rencoded_write\x18\a \x01(\fR\fencodedWrite\"\xf9\t\n" +
 	"\x06Change\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.grantd.v1.Change.KindR\x04kind\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x1a\n" +
@@ -1806,7 +1810,7 @@ const file_grantd_v1_audit_proto_rawDesc = "" +
 	"\rhas_wildcards\x18\x19 \x01(\bR\fhasWildcards\x12\x1d\n" +
 	"\n" +
 	"deny_rules\x18\x1a \x03(\tR\tdenyRules\x12\x1c\n" +
-	"\tcondition\x18\x1b \x01(\tR\tcondition\"\xd0\x04\n" +
+	"\tcondition\x18\x1b \x01(\tR\tcondition\"\xe5\x04\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rGRANT_CREATED\x10\x01\x12\x11\n" +
@@ -1823,7 +1827,8 @@ const file_grantd_v1_audit_proto_rawDesc = "" +
 	"\x0eREQUEST_DENIED\x10\v\x12\x14\n" +
 	"\x10REQUEST_CANCELED\x10\f\x12\x13\n" +
 	"\x0fGRANTS_ACCEPTED\x10\r\x12\x11\n" +
-	"\rGRANT_RENEWED\x10\x14\x12\x11\n" +
+	"\rGRANT_RENEWED\x10\x14\x12\x13\n" +
+	"\x0fGRANT_SHORTENED\x10'\x12\x11\n" +
 	"\rGROUP_CREATED\x10\x15\x12\x11\n" +
 	"\rGROUP_DELETED\x10\x16\x12\x10\n" +
 	"\fMEMBER_ADDED\x10\x17\x12\x12\n" +

@@ -24,7 +24,7 @@ func CanEndAccess(kind pb.Change_Kind) bool {
 // The revocation of another subject can, because that subject may have delegated to the query's.
 func CanEndAllow(change *pb.Change, query Query) bool {
 	switch change.GetKind() {
-	case pb.Change_GRANT_REVOKED:
+	case pb.Change_GRANT_REVOKED, pb.Change_GRANT_SHORTENED:
 		// A delegation never widens its parent's resource.
 		return (change.Cascades || change.Subject == query.Subject) &&
 			Pattern{Text: change.Resource, HasWildcards: change.HasWildcards}.Covers(Pattern{Text: query.Resource})

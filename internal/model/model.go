@@ -62,7 +62,7 @@ type Record struct {
 	Path []ID
 	// The validity [NotBefore, ExpiresAt) lies within those of Parent and Path.
 	NotBefore, ExpiresAt Time
-	// RenewedIndex is the log index that last extended ExpiresAt, or 0.
+	// RenewedIndex is the log index that last moved ExpiresAt, or 0.
 	RenewedIndex uint64
 	// RevokedIndex is the log index that revoked this record itself, or 0.
 	RevokedIndex uint64

@@ -441,6 +441,7 @@ type IndexChange struct {
 	//	*IndexChange_RevokeSubject
 	//	*IndexChange_SetSuspension
 	//	*IndexChange_Renew
+	//	*IndexChange_Shorten
 	//	*IndexChange_PutActionSet
 	//	*IndexChange_Remove
 	//	*IndexChange_LimitActions
@@ -534,6 +535,15 @@ func (x *IndexChange) GetRenew() *IndexRenewal {
 	return nil
 }
 
+func (x *IndexChange) GetShorten() *IndexRenewal {
+	if x != nil {
+		if x, ok := x.Kind.(*IndexChange_Shorten); ok {
+			return x.Shorten
+		}
+	}
+	return nil
+}
+
 func (x *IndexChange) GetPutActionSet() *IndexActionSet {
 	if x != nil {
 		if x, ok := x.Kind.(*IndexChange_PutActionSet); ok {
@@ -612,6 +622,11 @@ type IndexChange_Renew struct {
 	Renew *IndexRenewal `protobuf:"bytes,5,opt,name=renew,proto3,oneof"`
 }
 
+type IndexChange_Shorten struct {
+	// A kind of its own, because version 0.4.0 ignores a renewal to an earlier end.
+	Shorten *IndexRenewal `protobuf:"bytes,15,opt,name=shorten,proto3,oneof"`
+}
+
 type IndexChange_PutActionSet struct {
 	PutActionSet *IndexActionSet `protobuf:"bytes,6,opt,name=put_action_set,json=putActionSet,proto3,oneof"`
 }
@@ -647,6 +662,8 @@ func (*IndexChange_RevokeSubject) isIndexChange_Kind() {}
 func (*IndexChange_SetSuspension) isIndexChange_Kind() {}
 
 func (*IndexChange_Renew) isIndexChange_Kind() {}
+
+func (*IndexChange_Shorten) isIndexChange_Kind() {}
 
 func (*IndexChange_PutActionSet) isIndexChange_Kind() {}
 
@@ -1401,13 +1418,14 @@ const file_grantd_wire_v1_feed_proto_rawDesc = "" +
 	"\x0ereleased_index\x18\x04 \x01(\x04R\rreleasedIndex\x12.\n" +
 	"\x13earliest_unix_nanos\x18\x05 \x01(\x10R\x11earliestUnixNanos\x12*\n" +
 	"\x11latest_unix_nanos\x18\x06 \x01(\x10R\x0flatestUnixNanos\x12<\n" +
-	"\x1bmax_final_expiry_unix_nanos\x18\a \x01(\x10R\x17maxFinalExpiryUnixNanos\"\xce\x05\n" +
+	"\x1bmax_final_expiry_unix_nanos\x18\a \x01(\x10R\x17maxFinalExpiryUnixNanos\"\x88\x06\n" +
 	"\vIndexChange\x12/\n" +
 	"\x03add\x18\x01 \x01(\v2\x1b.grantd.wire.v1.IndexRecordH\x00R\x03add\x129\n" +
 	"\x06revoke\x18\x02 \x01(\v2\x1f.grantd.wire.v1.IndexRevocationH\x00R\x06revoke\x12O\n" +
 	"\x0erevoke_subject\x18\x03 \x01(\v2&.grantd.wire.v1.IndexSubjectRevocationH\x00R\rrevokeSubject\x12H\n" +
 	"\x0eset_suspension\x18\x04 \x01(\v2\x1f.grantd.wire.v1.IndexSuspensionH\x00R\rsetSuspension\x124\n" +
-	"\x05renew\x18\x05 \x01(\v2\x1c.grantd.wire.v1.IndexRenewalH\x00R\x05renew\x12F\n" +
+	"\x05renew\x18\x05 \x01(\v2\x1c.grantd.wire.v1.IndexRenewalH\x00R\x05renew\x128\n" +
+	"\ashorten\x18\x0f \x01(\v2\x1c.grantd.wire.v1.IndexRenewalH\x00R\ashorten\x12F\n" +
 	"\x0eput_action_set\x18\x06 \x01(\v2\x1e.grantd.wire.v1.IndexActionSetH\x00R\fputActionSet\x12\x18\n" +
 	"\x06remove\x18\a \x01(\fH\x00R\x06remove\x12G\n" +
 	"\rlimit_actions\x18\b \x01(\v2 .grantd.wire.v1.IndexActionLimitH\x00R\flimitActions\x12C\n" +
@@ -1522,16 +1540,17 @@ var file_grantd_wire_v1_feed_proto_depIdxs = []int32{
 	12, // 7: grantd.wire.v1.IndexChange.revoke_subject:type_name -> grantd.wire.v1.IndexSubjectRevocation
 	13, // 8: grantd.wire.v1.IndexChange.set_suspension:type_name -> grantd.wire.v1.IndexSuspension
 	14, // 9: grantd.wire.v1.IndexChange.renew:type_name -> grantd.wire.v1.IndexRenewal
-	15, // 10: grantd.wire.v1.IndexChange.put_action_set:type_name -> grantd.wire.v1.IndexActionSet
-	9,  // 11: grantd.wire.v1.IndexChange.limit_actions:type_name -> grantd.wire.v1.IndexActionLimit
-	8,  // 12: grantd.wire.v1.IndexChange.add_deny_rule:type_name -> grantd.wire.v1.IndexDenyRule
-	8,  // 13: grantd.wire.v1.IndexChange.end_deny_rule:type_name -> grantd.wire.v1.IndexDenyRule
-	7,  // 14: grantd.wire.v1.IndexChange.put_condition:type_name -> grantd.wire.v1.IndexCondition
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	14, // 10: grantd.wire.v1.IndexChange.shorten:type_name -> grantd.wire.v1.IndexRenewal
+	15, // 11: grantd.wire.v1.IndexChange.put_action_set:type_name -> grantd.wire.v1.IndexActionSet
+	9,  // 12: grantd.wire.v1.IndexChange.limit_actions:type_name -> grantd.wire.v1.IndexActionLimit
+	8,  // 13: grantd.wire.v1.IndexChange.add_deny_rule:type_name -> grantd.wire.v1.IndexDenyRule
+	8,  // 14: grantd.wire.v1.IndexChange.end_deny_rule:type_name -> grantd.wire.v1.IndexDenyRule
+	7,  // 15: grantd.wire.v1.IndexChange.put_condition:type_name -> grantd.wire.v1.IndexCondition
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_grantd_wire_v1_feed_proto_init() }
@@ -1545,6 +1564,7 @@ func file_grantd_wire_v1_feed_proto_init() {
 		(*IndexChange_RevokeSubject)(nil),
 		(*IndexChange_SetSuspension)(nil),
 		(*IndexChange_Renew)(nil),
+		(*IndexChange_Shorten)(nil),
 		(*IndexChange_PutActionSet)(nil),
 		(*IndexChange_Remove)(nil),
 		(*IndexChange_LimitActions)(nil),

@@ -32,7 +32,15 @@ A grant's path is fixed in the check index, so leaving one of two teams ended th
 | Explicit dependencies only for a requester with several paths at its request | Built first. It missed the common case: a requester joins the second team later, and then leaves the first. |
 | Explicit dependencies for up to about 1,000 requests through each group, and a fixed path for further ones | Chosen. A removal searches another path, or revokes by a derived write. |
 
-A remaining path must last as long as the grant, which cannot be shortened.
+At first, a remaining path had to last as long as the grant, or the grant was revoked. A derived write now shortens the grant to that path, also when an update removes a group from the entitlement.
+Requested grants cannot be delegated, so no descendant needs the new end. Four other parts had assumed that an end only moves later:
+
+- Version 0.4.0 ignores a renewal to an earlier end, so its agents would keep allowing. The feed has a new kind of change, which they refuse.
+- A denial after the new end must wait for the release of the shortening, even if it names another grant.
+- Sessions took every change of an end for an extension.
+- The history checker accepted both a revocation and an allow beyond the remaining path. It now bounds the new end from both sides.
+
+The limit of about 1,000 requests stays, because a removal is never refused and so must do bounded work.
 
 Each request rewrites its group's shard of dependencies. These are three alternating runs of the state machine on a memory store, on a busy machine:
 

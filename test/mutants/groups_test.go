@@ -42,9 +42,8 @@ var groupMutants = []mutant{
 			{"state/entity/grant_record.go", "reasonTag, requestKeyTag,", "reasonTag,"},
 			{"state/entity/grant_record.go", "case pathKeyTag:", "case requestKeyTag: defer func() { record.Path = nil }()\ncase pathKeyTag:"},
 		},
-		testPackage:     "state/writes/elevation",
-		scenario:        "TestRequestsBeyondTheLimitOfReplaceablePathsEndWithTheirFixedOne",
-		expectedFailure: "is allowed is true",
+		scenario:        "TestEveryGrantOfABundleEnds",
+		expectedFailure: "no valid path leads to the named grant",
 	},
 	{
 		name:            "an elevation does not depend on its replaceable path",
@@ -54,13 +53,25 @@ var groupMutants = []mutant{
 	},
 	{
 		name:            "an elevation outlives its last path",
-		edits:           []edit{{"state/writes/grants/revoke.go", "present.Path.ExpiresAt < minExpiry", "false"}},
+		edits:           []edit{{"state/writes/grants/revoke.go", "present.Path.ExpiresAt <= e.Summary.Floor", "false"}, omitShortening},
 		scenario:        "TestElevationEndsWithItsLastPath",
 		expectedFailure: "no valid path leads to the named grant",
 	},
 	{
+		name:            "an elevation outlasts its remaining path",
+		edits:           []edit{omitShortening},
+		scenario:        "TestElevationIsShortenedToItsRemainingPath",
+		expectedFailure: "no valid path leads to the named grant",
+	},
+	{
+		name:            "an elevation is revoked instead of shortened",
+		edits:           []edit{{"state/writes/grants/revoke.go", "ExpiresAt <= e.Summary.Floor", "ExpiresAt < model.TimeFromProto(q.ExpiresAt)"}},
+		scenario:        "TestElevationIsShortenedToItsRemainingPath",
+		expectedFailure: "a valid path leads to a matching grant",
+	},
+	{
 		name:            "an elevation ends with its first path",
-		edits:           []edit{{"state/writes/grants/revoke.go", "present.Path.ExpiresAt < minExpiry", "true"}},
+		edits:           []edit{{"state/writes/grants/revoke.go", "present.Path.ExpiresAt <= e.Summary.Floor", "true"}},
 		scenario:        "TestElevationEndsWithItsLastPath",
 		expectedFailure: "a valid path leads to a matching grant",
 	},
@@ -101,3 +112,5 @@ var groupMutants = []mutant{
 		expectedFailure: `PERMISSION_DENIED`,
 	},
 }
+
+var omitShortening = edit{"state/writes/grants/revoke.go", "ShortenRequest(e, q, present.Path.ExpiresAt)", ""}

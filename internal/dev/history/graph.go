@@ -48,8 +48,9 @@ type link struct {
 
 	notBefore Time
 	// ends has the first end, and that of each renewal.
-	ends    []linkEnd
-	revoked indexRange
+	ends        []linkEnd
+	shortenings []shortening
+	revoked     indexRange
 	// A delegation has a parent, and a path if that is a group's grant.
 	parent *link
 	path   []*link

@@ -28,7 +28,7 @@ func (b graphBound) isAdded(op *operation) bool {
 func (b graphBound) isValid(l *link) bool {
 	isRevoked := l.revoked.last <= b.index || b.isLower && l.revoked.first <= b.index
 	return !isRevoked && b.isAdded(l.creation) && b.earliest >= l.notBefore &&
-		slices.ContainsFunc(l.ends, func(end linkEnd) bool { return b.latest < end.expiresAt && b.isAdded(end.write) }) &&
+		slices.ContainsFunc(l.ends, func(end linkEnd) bool { return b.latest < b.getShortenedEnd(l, end) && b.isAdded(end.write) }) &&
 		b.hasValidDependencies(l)
 }
 

@@ -27,18 +27,20 @@ func (g *graph) findOutrankingPath(check *Check, position releaseProof) *finding
 
 // getEarliestExpiry returns the end of an identified link without the renewals that may follow b.index.
 func (b graphBound) getEarliestExpiry(l *link) Time {
-	expiresAt := l.ends[0].expiresAt
+	b.isLower = true
+	expiresAt := b.getShortenedEnd(l, l.ends[0])
 	for _, end := range l.ends {
 		if end.write.effect.last <= b.index {
-			expiresAt = max(expiresAt, end.expiresAt)
+			expiresAt = max(expiresAt, b.getShortenedEnd(l, end))
 		}
 	}
 	return expiresAt
 }
 
 // isRenewedBeyond reports whether an acknowledged write, at any index, has given l an end after instant. An expiry is final.
-func (l *link) isRenewedBeyond(instant Time) bool {
-	return slices.ContainsFunc(l.ends, func(end linkEnd) bool { return end.write.outcome == succeeded && end.expiresAt > instant })
+func (b graphBound) isRenewedBeyond(l *link, instant Time) bool {
+	b.isLower = true
+	return slices.ContainsFunc(l.ends, func(end linkEnd) bool { return end.write.outcome == succeeded && b.getShortenedEnd(l, end) > instant })
 }
 
 // getLowestReason returns the reason of the lowest precedence that l, or a link that it depends on, may give.
@@ -111,12 +113,12 @@ func (b graphBound) mayGiveReason(l *link, reason pb.Reason) bool {
 	case reason == pb.Reason_REVOKED:
 		return l.getInheritedRevocation().first <= max(b.index, b.lastIndex)
 	case reason == pb.Reason_EXPIRED:
-		return b.getEarliestExpiry(l) <= b.earliest && !l.isRenewedBeyond(b.earliest)
+		return b.getEarliestExpiry(l) <= b.earliest && !b.isRenewedBeyond(l, b.earliest)
 	case reason == pb.Reason_NOT_YET_VALID:
 		return b.latest < l.notBefore
 	default:
 		isInInterval := func(instant Time) bool { return b.earliest < instant && instant <= b.latest }
-		return isInInterval(l.notBefore) || len(l.listConditions()) > 0 ||
+		return isInInterval(l.notBefore) || len(l.listConditions()) > 0 || l.mayBeShortenedTo(b.earliest+1, b.latest) ||
 			slices.ContainsFunc(l.ends, func(end linkEnd) bool { return isInInterval(end.expiresAt) || end.write.outcome == unknown })
 	}
 }

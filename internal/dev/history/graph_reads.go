@@ -20,12 +20,18 @@ func (c *checker) findFaultInGraphRead(read *Read) *finding {
 		return newFinding(UnexplainedGrant, "no write explains the grant, or one write created two")
 	}
 	expiresAt := toTime(actual.ExpiresAt)
+	lower, upper := graphBound{isLower: true, index: c.frontier.getLastPossibleIndex(read.End)}, graphBound{index: index}
 	switch {
 	case !l.hasTerms(actual):
 		return newFinding(WrongRead, "the grant differs from the write's result", l.creation)
-	case !slices.ContainsFunc(l.ends, func(end linkEnd) bool { return end.expiresAt == expiresAt || end.write.outcome == unknown }):
+	case !l.mayBeShortenedTo(expiresAt, expiresAt) &&
+		!slices.ContainsFunc(l.ends, func(end linkEnd) bool { return end.expiresAt == expiresAt || end.write.outcome == unknown }):
 		return newFinding(WrongRead, "no write explains expires_at", l.creation)
-	case slices.ContainsFunc(l.ends, func(end linkEnd) bool { return end.expiresAt > expiresAt && end.write.effect.last <= index }):
+	case !slices.ContainsFunc(l.ends, func(end linkEnd) bool { return upper.getShortenedEnd(l, end) >= expiresAt }):
+		return newFinding(LostWrite, "a shortening that had taken effect is missing", l.creation)
+	case slices.ContainsFunc(l.ends, func(end linkEnd) bool {
+		return lower.getShortenedEnd(l, end) > expiresAt && end.write.effect.last <= index
+	}):
 		return newFinding(LostWrite, "a renewal that had taken effect is missing", l.creation)
 	}
 	switch revoked := l.getInheritedRevocation(); {

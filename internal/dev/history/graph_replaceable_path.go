@@ -1,19 +1,20 @@
 package history
 
 import (
+	"math"
 	"slices"
 
 	pb "polaris.example/grantd/api/grantdv1"
 )
 
-// hasReplaceablePath reports whether elevation may depend on no fixed memberships, because its requester had several paths.
+// hasReplaceablePath reports whether elevation may depend on no fixed memberships. A grant with a fixed path lists them.
 func (g *graph) hasReplaceablePath(elevation *link) bool {
 	return g.elevations.getRequest(elevation.creation).GetStoredGroup() != "" &&
 		len(elevation.creation.graphWrite.result.GetGrant().GetMembershipIds()) == 0
 }
 
 // resolveReplaceablePaths applies each write that can break a path to the elevations with a replaceable one. An elevation must
-// survive the write if a path to the entitlement's groups certainly lasts until its end, and must end if certainly no path remains.
+// last as long as a path to the entitlement's groups certainly does, and must end once certainly no path remains.
 func (g *graph) resolveReplaceablePaths(deletionIndexes map[string]uint64) {
 	var removals []*operation
 	certainDeletionIndexes := map[string]uint64{}
@@ -42,18 +43,23 @@ func (g *graph) resolveReplaceablePaths(deletionIndexes map[string]uint64) {
 				} else if update != nil {
 					continue
 				}
-				mayList = slices.DeleteFunc(slices.Clone(mayList), func(group string) bool {
-					index, isDeleted := certainDeletionIndexes[group]
-					return isDeleted && index <= op.effect.last
-				})
+				mayList = omitDeletedGroups(mayList, certainDeletionIndexes, op)
 				if mayBreakPath(op, elevation) {
 					if mustRemain, _ := g.findMembershipBounds(op, elevation, mustList, deletionIndexes); !mustRemain {
-						g.addPathRemoval(op, elevation, mayList)
+						g.addPathRemoval(op, elevation, omitDeletedGroups(mustList, deletionIndexes, op), mayList)
 					}
 				}
 			}
 		}
 	}
+}
+
+// omitDeletedGroups returns the groups that deletionIndexes does not show as deleted by the index of op.
+func omitDeletedGroups(groups []string, deletionIndexes map[string]uint64, op *operation) []string {
+	return slices.DeleteFunc(slices.Clone(groups), func(group string) bool {
+		index, isDeleted := deletionIndexes[group]
+		return isDeleted && index <= op.effect.last
+	})
 }
 
 // listRequesterGroups returns the stored groups that all definitions of one entitlement name, and those that any names.
@@ -83,16 +89,26 @@ func mayBreakPath(op *operation, elevation *link) bool {
 	return false
 }
 
-// addPathRemoval records that op may end elevation, and that it does if no path to groups can remain after it.
-func (g *graph) addPathRemoval(op *operation, elevation *link, groups []string) {
-	certainIndex := elevation.revoked.last
-	elevation.addRemoval(op)
+// addPathRemoval records that op shortens elevation to its longest remaining path, or revokes it if none remains.
+// The entitlement certainly names certainGroups, and may name possibleGroups.
+func (g *graph) addPathRemoval(op *operation, elevation *link, certainGroups, possibleGroups []string) {
 	index, floor := op.effect.last, toTime(op.graphWrite.result.GetTimeFloor())
-	upper := graphBound{graph: g, index: index, lastIndex: index, earliest: floor, latest: floor}
-	isListed := func(reached grantee) bool { return slices.Contains(groups, reached.group) }
-	if op.outcome != succeeded || op.effect.first <= elevation.creation.effect.last ||
-		slices.ContainsFunc(g.appendGroups([]grantee{elevation.grantee}, upper.isValid), isListed) {
-		elevation.revoked.last = certainIndex
+	limit := shortening{write: op, minEnd: elevation.creation.Start, maxEnd: math.MaxInt64}
+	mayRevoke := true
+	if op.outcome == succeeded {
+		limit.maxEnd = g.findPathEnd(elevation.grantee, possibleGroups, floor, graphBound{index: index})
+		certainEnd := g.findPathEnd(elevation.grantee, certainGroups, floor,
+			graphBound{isLower: true, index: index - 1}, graphBound{isLower: true, index: index})
+		limit.minEnd, mayRevoke = certainEnd, certainEnd == floor
+	}
+	hasPossiblePath := limit.maxEnd > floor
+	if hasPossiblePath {
+		elevation.shortenings = append(elevation.shortenings, limit)
+	}
+	if certainIndex := elevation.revoked.last; mayRevoke {
+		if elevation.addRemoval(op); hasPossiblePath {
+			elevation.revoked.last = certainIndex
+		}
 	}
 }
 

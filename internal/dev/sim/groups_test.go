@@ -86,11 +86,34 @@ func TestElevationEndsWithItsLastPath(t *testing.T) {
 	}
 }
 
+func TestElevationIsShortenedToItsRemainingPath(t *testing.T) {
+	const requester, resource = "user:alice", history.GraphPrefix + "a/logs"
+	s := newScenario(t, Options{Seed: 1})
+	for index, team := range []string{"sre", "dba"} {
+		s.requireTextWrite(adminSubject, `create_group {group: %q}`, team)
+		s.requireTextWrite(adminSubject, `add_member {group: %q subject: %q ttl {seconds: %d}}`, team, requester, 600-595*index)
+	}
+	entitlement := s.requireTextWrite(adminSubject, `create_entitlement {reason: %q entitlement {
+		name: "logs" requesters {stored_groups: ["dba", "sre"]} max_ttl {seconds: 60} resource: %q actions: "read"
+	}}`, history.GraphReason, resource).Entitlement
+	s.requireTextWrite(requester, `request_access {entitlement: %q justification: %q ttl {seconds: 60}}`,
+		entitlement.EntitlementId, history.GraphReason)
+	s.requireTextWrite(adminSubject, `remove_member {group: "sre" subject: %q}`, requester)
+	for range 2 {
+		// The history checker judges the answer.
+		query := model.Query{Subject: requester, Action: "read", Resource: resource}
+		if check := s.checkAndWait(s.machines[1], query, modeQuorum); check.Err != nil {
+			t.Fatal(check.Err)
+		}
+		s.runFor(6 * time.Second)
+	}
+}
+
 func TestEveryGrantOfABundleEnds(t *testing.T) {
 	const requester, first, second = "user:alice", history.GraphPrefix + "a/logs", history.GraphPrefix + "b/data"
 	for _, ending := range []string{"cancellation", "removal from the group"} {
-		t.Run(ending, func(t *testing.T) {
-			s := newScenario(t, Options{Seed: 1})
+		// The path of an elevation is fixed in format 4, and replaceable from format 5 on.
+		runInServingFormats(t, func(s scenario) {
 			s.requireTextWrite(adminSubject, `create_group {group: "oncall"}`)
 			s.requireTextWrite(adminSubject, `add_member {group: "oncall" subject: %q ttl {seconds: 600}}`, requester)
 			entitlement := s.requireTextWrite(adminSubject, `create_entitlement {reason: %q entitlement {
@@ -107,7 +130,7 @@ func TestEveryGrantOfABundleEnds(t *testing.T) {
 				s.requireTextWrite(adminSubject, `remove_member {group: "oncall" subject: %q}`, requester)
 			}
 			if check := s.checkAndWait(s.machines[1], query, modeQuorum); check.Err != nil {
-				t.Fatal(check.Err)
+				s.t.Fatalf("after the %s: %v", ending, check.Err)
 			}
 		})
 	}

@@ -118,6 +118,8 @@ func (c changeSet) addChange(snapshot *index.Snapshot, change feed.Change) {
 		}
 	case *wire.IndexChange_Revoke:
 		c.addRevocation(newRecordKey(model.IDFromKey(kind.Revoke.GetId())))
+	case *wire.IndexChange_Shorten:
+		c.addRevocation(newRecordKey(model.IDFromKey(kind.Shorten.GetId())))
 	case *wire.IndexChange_Remove:
 		c.addRevocation(newRecordKey(model.IDFromKey(kind.Remove)))
 	case *wire.IndexChange_RevokeSubject:

@@ -183,7 +183,7 @@ func (h *inheritance) addMissingRecords(gap *pb.AuditGap) {
 // getHolder returns the subject or the group that gains or loses access by change. Both are empty for other kinds of change.
 func getHolder(change *pb.Change) (subject, group string) {
 	switch change.GetKind() {
-	case pb.Change_GRANT_CREATED, pb.Change_GRANT_RENEWED, pb.Change_GRANT_REVOKED,
+	case pb.Change_GRANT_CREATED, pb.Change_GRANT_RENEWED, pb.Change_GRANT_SHORTENED, pb.Change_GRANT_REVOKED,
 		pb.Change_GROUP_DELETED, pb.Change_SUBJECT_REVOKED, pb.Change_SUBJECT_SUSPENDED:
 		return change.Subject, change.Group
 	case pb.Change_MEMBER_ADDED, pb.Change_MEMBERSHIP_RENEWED, pb.Change_MEMBER_REMOVED:

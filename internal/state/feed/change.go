@@ -58,6 +58,8 @@ func applyDecoded(target *index.Index, change *wire.IndexChange) {
 		target.SetSuspension(decodeID(kind.SetSuspension.ThroughId), kind.SetSuspension.Index)
 	case *wire.IndexChange_Renew:
 		target.Renew(decodeID(kind.Renew.Id), kind.Renew.Index, model.Time(kind.Renew.ExpiresAtUnixNanos))
+	case *wire.IndexChange_Shorten:
+		target.Shorten(decodeID(kind.Shorten.Id), kind.Shorten.Index, model.Time(kind.Shorten.ExpiresAtUnixNanos))
 	case *wire.IndexChange_Remove:
 		target.Remove(decodeID(kind.Remove))
 	case *wire.IndexChange_PutActionSet:

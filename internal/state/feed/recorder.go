@@ -53,6 +53,12 @@ func (r *Recorder) Renew(id model.ID, logIndex uint64, expiresAt model.Time) {
 	r.recordGlobalChange(&wire.IndexChange{Kind: &wire.IndexChange_Renew{Renew: renewal}})
 }
 
+// Shorten records index.Index.Shorten.
+func (r *Recorder) Shorten(id model.ID, logIndex uint64, expiresAt model.Time) {
+	shortening := &wire.IndexRenewal{Id: encodeID(id), Index: logIndex, ExpiresAtUnixNanos: int64(expiresAt)}
+	r.recordGlobalChange(&wire.IndexChange{Kind: &wire.IndexChange_Shorten{Shorten: shortening}})
+}
+
 // Remove records index.Index.Remove.
 func (r *Recorder) Remove(id model.ID) {
 	r.recordGlobalChange(&wire.IndexChange{Kind: &wire.IndexChange_Remove{Remove: encodeID(id)}})

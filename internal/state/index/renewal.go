@@ -57,10 +57,19 @@ func (r *reader) getExpiry(grant *storedGrant) (expiresAt model.Time, renewedInd
 
 // Renew extends a grant or a membership to expiresAt from index on. It does nothing if that is no extension.
 func (x *Index) Renew(id model.ID, index uint64, expiresAt model.Time) {
-	ref := x.grants.findID(id)
-	if ref == 0 || expiresAt <= x.arena.getLatestExpiry(x.arena.getGrant(ref)) {
-		return
+	if ref := x.grants.findID(id); ref != 0 && expiresAt > x.arena.getLatestExpiry(x.arena.getGrant(ref)) {
+		x.setExpiry(ref, index, expiresAt)
 	}
+}
+
+// Shorten ends a grant at expiresAt from index on, unless it ends by then anyway. The grant must have no delegations.
+func (x *Index) Shorten(id model.ID, index uint64, expiresAt model.Time) {
+	if ref := x.grants.findID(id); ref != 0 && expiresAt < x.arena.getLatestExpiry(x.arena.getGrant(ref)) {
+		x.setExpiry(ref, index, expiresAt)
+	}
+}
+
+func (x *Index) setExpiry(ref reference, index uint64, expiresAt model.Time) {
 	grant, version := x.arena.editGrant(ref), x.arena.AllocateBlock(renewalBytes)
 	x.expiries.removeGrant(ref)
 	x.arena.pushRenewal(grant, version, index, expiresAt)

@@ -214,7 +214,11 @@ func (r *reader) rankLink(ref reference, current *scan) candidate {
 			return candidate{}
 		}
 	}
-	expiresAt, _, isSuperseded := r.getExpiry(grant)
+	expiresAt, expiryIndex, isSuperseded := r.getExpiry(grant)
+	if expiresAt <= r.interval.Latest {
+		// The write at expiryIndex may have shortened the grant.
+		current.required.minIndex = max(current.required.minIndex, expiryIndex)
+	}
 	grantRank := r.rankGrant(grant, expiresAt, &current.required)
 	if grant.hasFlag(flagConditions) && grantRank >= rankUncertain {
 		grantRank = min(grantRank, policyReader{r}.rankConditions(grant, current))

@@ -69,6 +69,23 @@ func (w GrantWriter) RenewRecord(target entity.Grant, expiresAt model.Time) {
 	t.index.Renew(target.ID, t.Summary.Index, expiresAt)
 }
 
+// ShortenGrant moves the end of a grant without delegations to an earlier time, which is after the floor.
+// The listing entries and the quota keep their bucket, which is an upper bound of the end.
+func (w GrantWriter) ShortenGrant(target entity.Grant, expiresAt model.Time) {
+	t := w.transaction
+	target.RenewedIndex = t.Summary.Index
+	w.putEarlierExpiry(target, expiresAt)
+	t.index.Shorten(target.ID, t.Summary.Index, expiresAt)
+}
+
+func (w GrantWriter) putEarlierExpiry(g entity.Grant, expiresAt model.Time) {
+	t := w.transaction
+	t.deleteKey(keyspace.NewExpiryKey(g.GetValidity().ExpiresAt, g.ID))
+	g.ExpiresAtUnixNanos = int64(expiresAt)
+	t.putValue(newGrantKey(g.ID), g.StoredGrant)
+	t.putKey(keyspace.NewExpiryKey(expiresAt, g.ID))
+}
+
 // RevokeRecord ends a grant or a membership that is not yet revoked.
 func (w GrantWriter) RevokeRecord(target entity.Grant, revocation *wire.StoredRevocation) {
 	t := w.transaction

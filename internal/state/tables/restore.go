@@ -159,10 +159,8 @@ func (w RestoreWriter) shortenGrant(g entity.Grant, replaceablePath []model.ID, 
 		q.ExpiresAt = end.ToProto()
 		t.Requests.PutRequest(q)
 	}
-	shortenedEnds[g.ID], g.ExpiresAtUnixNanos = end, int64(end)
-	t.putValue(newGrantKey(g.ID), g.StoredGrant)
-	t.deleteKey(keyspace.NewExpiryKey(period.ExpiresAt, g.ID))
-	t.putKey(keyspace.NewExpiryKey(end, g.ID))
+	shortenedEnds[g.ID] = end
+	t.Grants.putEarlierExpiry(g, end)
 }
 
 func (w RestoreWriter) rewindAudit(floor model.Time, closeOperation func(caller string, write *pb.Write)) {

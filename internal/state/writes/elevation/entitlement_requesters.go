@@ -33,11 +33,17 @@ func recordRequesterGroups(e *execution.Context, q entity.Request, source entity
 	}
 }
 
-// listRequestsOfRemovedRequesters returns the active requests under source whose requesters are not among remaining.
+// endedRequest is an active request whose requester stays eligible only until expiresAt, which is 0 if it no longer is.
+type endedRequest struct {
+	entity.Request
+	expiresAt model.Time
+}
+
+// listRequestsOfRemovedRequesters returns the active requests under source whose requesters are not among remaining until their end.
 // It also returns the dependencies of those that only another stored group keeps.
 func listRequestsOfRemovedRequesters(
 	e *execution.Context, source entity.Entitlement, remaining *pb.Principals,
-) (ended []entity.Request, dependencies tables.DependencyShards, refusal *apierror.Error) {
+) (ended []endedRequest, dependencies tables.DependencyShards, refusal *apierror.Error) {
 	if !e.HasRule(migration.RemovedRequestersLoseAccess) || entity.CoversPrincipals(remaining, source.Requesters) {
 		return nil, nil, nil
 	}
@@ -50,8 +56,8 @@ func listRequestsOfRemovedRequesters(
 		examinedCount += 1 + len(remaining.GetStoredGroups())/groupsPerRequest
 		e.CountExpansionSteps(1)
 		newPath, isRemaining := matchRemainingRequester(e, q, remaining)
-		if !isRemaining {
-			ended = append(ended, q)
+		if !isRemaining || len(newPath.Memberships) > 0 && newPath.ExpiresAt < model.TimeFromProto(q.ExpiresAt) {
+			ended = append(ended, endedRequest{q, newPath.ExpiresAt})
 		}
 		if !isRemaining || len(newPath.Memberships) > 0 {
 			endedBytes += q.SizeVT()
@@ -92,7 +98,7 @@ func walkAffectedRequests(e *execution.Context, source entity.Entitlement, remai
 }
 
 // matchRemainingRequester returns a path if q remains only through a stored group on which it does not depend.
-// That path must last as long as q, whose grants cannot be shortened.
+// Unless the path of q is replaceable, the new one must last as long as q.
 // A request from before Format4, whose credential groups are unknown, is assumed to have had all of them.
 func matchRemainingRequester(e *execution.Context, q entity.Request, remaining *pb.Principals) (newPath model.Path, isRemaining bool) {
 	requester := &wire.Caller{Subject: q.Requester, Groups: remaining.GetGroups()}
@@ -103,14 +109,18 @@ func matchRemainingRequester(e *execution.Context, q entity.Request, remaining *
 		return model.Path{}, true
 	}
 	match, isMatch := e.Groups.MatchPrincipal(remaining, requester, model.Interval{Earliest: e.Summary.Floor, Latest: e.Summary.Floor})
-	if !isMatch || match.Path.ExpiresAt < model.TimeFromProto(q.ExpiresAt) {
+	if !isMatch || !q.Stored.HasReplaceablePath && match.Path.ExpiresAt < model.TimeFromProto(q.ExpiresAt) {
 		return model.Path{}, false
 	}
 	return match.Path, true
 }
 
-func revokeRequests(e *execution.Context, requests []entity.Request) {
+func endRequests(e *execution.Context, requests []endedRequest) {
 	for _, q := range requests {
+		if q.expiresAt != 0 {
+			grants.ShortenRequest(e, q.Request, q.expiresAt)
+			continue
+		}
 		revoked, _ := e.Grants.FindGrant(q.ParseGrantID())
 		request := &pb.RevokeRequest{GrantId: q.GrantId, Reason: requesterRemovalReason}
 		e.RecordDerivedWrite(&pb.Write{Operation: &pb.Write_Revoke{Revoke: request}}, func() { grants.RevokeGrant(e, revoked) })

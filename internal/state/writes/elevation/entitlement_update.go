@@ -60,7 +60,7 @@ func (o updateEntitlementOperation) ExecuteWrite(e *execution.Context) *apierror
 	if refusal != nil {
 		return refusal
 	}
-	revokeRequests(e, ended)
+	endRequests(e, ended)
 	e.Grants.PutDependencies(dependencies)
 	updated.Creator, updated.Updater = previous.Creator, e.Caller.GetSubject()
 	updated.Revision = previous.Revision + 1

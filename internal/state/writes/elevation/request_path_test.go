@@ -123,11 +123,64 @@ func TestRequestedAccessEndsWithItsLongestPathInFormat4(t *testing.T) {
 	f.ExpectCheck("alice", "db", pb.Reason_REVOKED)
 }
 
-func TestRequestedAccessNeverOutlastsTheRemainingPath(t *testing.T) {
+// expectAccessUntilEndOfDBA requires that request ends with the membership of alice in "dba".
+func expectAccessUntilEndOfDBA(f *statetest.Fixture, request *pb.AccessRequest) {
+	f.Helper()
+	f.AdvanceTime(2*time.Hour - time.Minute)
+	f.ExpectStoredCheck("alice", "db", pb.Reason_ALLOWED)
+	f.ExpectStoredCheck("alice", "logs", pb.Reason_ALLOWED)
+	f.ExpectState(request, pb.AccessRequest_ACTIVE)
+	f.AdvanceTime(2 * time.Minute)
+	f.ExpectStoredCheck("alice", "db", pb.Reason_EXPIRED)
+	f.ExpectStoredCheck("alice", "logs", pb.Reason_EXPIRED)
+	f.ExpectState(request, pb.AccessRequest_EXPIRED)
+	for range 12 {
+		f.AdvanceTime(20 * time.Minute)
+		_, err := f.NewReader().ListGrants(statetest.NewCaller("admin"), &pb.ListGrantsRequest{Subject: "alice"})
+		testutil.RequireNoError(f, err)
+	}
+	f.ExpectStoredCheck("alice", "db", pb.Reason_NO_GRANT)
+}
+
+func TestRemovalShortensRequestedAccessToTheRemainingPath(t *testing.T) {
+	for _, removal := range pathRemovals {
+		f := newTwoTeamsFixture(t, migration.LatestFormat, 0)
+		request := requestFor(f, "alice", 3*time.Hour).Request
+		f.RunWrite("admin", removal, "sre")
+		expectAccessUntilEndOfDBA(f, request)
+	}
+}
+
+func TestUpdateOfRequestersShortensRequestedAccessToTheRemainingPath(t *testing.T) {
+	const update = `update_entitlement {entitlement {entitlement_id: %q revision: 1 name: "db" requesters {stored_groups: "dba"}
+		resource: "db" actions: "read" additional_resources {resource: "logs" actions: "read"} max_ttl {seconds: 10800}}}`
+	f := newTwoTeamsFixture(t, migration.LatestFormat, 0)
+	request := requestFor(f, "alice", 3*time.Hour).Request
+	f.RunWrite("admin", update, request.EntitlementId)
+	expectAccessUntilEndOfDBA(f, request)
+}
+
+func TestShortenedAccessCanBeExtendedAndRevoked(t *testing.T) {
+	f := newTwoTeamsFixture(t, migration.LatestFormat, 0)
+	request := requestFor(f, "alice", 3*time.Hour).Request
+	f.RunWrite("admin", leaveFormat, "sre")
+	f.RunWrite("admin", membershipFormat, "dba", "alice", 86400)
+	f.RunWrite("alice", `request_access {earlier_request_id: %q extend: true ttl {seconds: 10000}}`, request.RequestId)
+	f.AdvanceTime(150 * time.Minute)
+	f.ExpectStoredCheck("alice", "logs", pb.Reason_ALLOWED)
+	f.RunWrite("admin", leaveFormat, "dba")
+	f.ExpectStoredCheck("alice", "logs", pb.Reason_REVOKED)
+}
+
+func TestDenialAfterAShortenedEndDependsOnTheRemoval(t *testing.T) {
 	f := newTwoTeamsFixture(t, migration.LatestFormat, 0)
 	requestFor(f, "alice", 3*time.Hour)
-	f.RunWrite("admin", leaveFormat, "sre")
-	f.ExpectCheck("alice", "db", pb.Reason_REVOKED)
+	requestFor(f, "alice", 119*time.Minute) // The denial names the newest grant, which is not shortened.
+	removal := f.RunWrite("admin", leaveFormat, "sre")
+	f.AdvanceTime(121 * time.Minute)
+	decision := f.DecideCheck("alice", "db")
+	testutil.RequireEqual(t, "reason", decision.Reason, pb.Reason_EXPIRED)
+	testutil.RequireEqual(t, "changed index", decision.ChangedIndex, removal.Index)
 }
 
 func TestPendingRequestEndsWithTheLastPathAndDoesNotReturn(t *testing.T) {

@@ -74,14 +74,14 @@ func RevokeDependents(e *execution.Context, target tables.DependencyTarget) {
 		dependent, isGrant := e.Grants.FindGrant(id)
 		if !isGrant {
 			if q, isPending := e.Requests.FindUndecidedRequest(id); isPending {
-				replacePath(e, shards, q, e.Summary.Floor+1) // Otherwise the request ends with its stored path.
+				replacePath(e, shards, q) // Otherwise the request ends with its stored path.
 			}
 			continue
 		}
 		if e.Grants.GetRevokedIndex(id) != 0 {
 			continue
 		}
-		if q, _ := e.Requests.FindRequestOfGrant(dependent); !replacePath(e, shards, q, dependent.GetValidity().ExpiresAt) {
+		if q, _ := e.Requests.FindRequestOfGrant(dependent); !replacePath(e, shards, q) {
 			request := &pb.RevokeRequest{GrantId: id.String(), Reason: "no longer in the group that made it a requester of the entitlement"}
 			e.RecordDerivedWrite(&pb.Write{Operation: &pb.Write_Revoke{Revoke: request}}, func() { RevokeGrant(e, dependent) })
 		}
@@ -89,18 +89,40 @@ func RevokeDependents(e *execution.Context, target tables.DependencyTarget) {
 	e.Grants.PutDependencies(shards)
 }
 
-// replacePath moves q to a remaining path that lasts until minExpiry, if it has a replaceable one.
-func replacePath(e *execution.Context, shards tables.DependencyShards, q entity.Request, minExpiry model.Time) (isReplaced bool) {
+// replacePath moves q to the longest lasting of its remaining paths, if it has a replaceable one.
+func replacePath(e *execution.Context, shards tables.DependencyShards, q entity.Request) (isReplaced bool) {
 	if !q.Stored.GetHasReplaceablePath() {
 		return false
 	}
 	present, _ := e.Requests.FindPresentPath(q)
-	if present.Path.ExpiresAt < minExpiry || !e.AddDependencies(shards, q, present.Path) {
+	if present.Path.ExpiresAt <= e.Summary.Floor || !e.AddDependencies(shards, q, present.Path) {
 		return false
 	}
 	tables.SetEligibility(q, present)
 	e.Requests.PutRequest(q)
+	ShortenRequest(e, q, present.Path.ExpiresAt)
 	return true
+}
+
+// ShortenRequest ends the grants of q at expiresAt by a derived write, if it has grants that end later. expiresAt is after the floor.
+func ShortenRequest(e *execution.Context, q entity.Request, expiresAt model.Time) {
+	if q.GrantId == "" || model.TimeFromProto(q.ExpiresAt) <= expiresAt {
+		return
+	}
+	q.ExpiresAt = expiresAt.ToProto()
+	e.Requests.PutRequest(q)
+	request := &pb.RenewRequest{
+		GrantId: q.GrantId, ExpiresAt: q.ExpiresAt, Reason: "shortened to the last membership that makes it a requester of the entitlement",
+	}
+	e.RecordDerivedWrite(&pb.Write{Operation: &pb.Write_Renew{Renew: request}}, func() {
+		e.IsSecurityEvent, e.AdditionalParts = true, q.AdditionalResources
+		for _, id := range q.ListGrantIDs() {
+			g, _ := e.Grants.FindGrant(id) // The grants of an active request exist.
+			if e.Grants.ShortenGrant(g, expiresAt); id == q.ParseGrantID() {
+				g.FillChange(e.Change, pb.Change_GRANT_SHORTENED)
+			}
+		}
+	})
 }
 
 type revokeSubjectOperation struct{ *pb.RevokeSubjectRequest }
