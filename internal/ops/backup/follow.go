@@ -185,10 +185,15 @@ func (f *follower) copyLog(ctx context.Context) error {
 		f.historyID = response.HistoryId
 	}
 	isSignerKey := func(key []byte) bool { return bytes.Equal(key, f.current.Backup.SignerKey) }
+	hasGap := response.Continuity == pb.ReadLogSegmentResponse_ABSENT && response.ReleasedIndex > last.Index
 	switch {
+	case hasGap && response.HistoryId != f.historyID:
+		// After a restore, only one voter may have the entries that lead to the new history.
+		return fmt.Errorf("cluster %q has another history, and no reachable voter has the entries after %s; start all voters, "+
+			"and if this error persists, keep this directory and follow the cluster into a new one", response.ClusterId, last)
 	case response.HistoryId != f.historyID || response.Continuity == pb.ReadLogSegmentResponse_DIVERGED:
 		return fmt.Errorf("cluster %q lacks entry %s: %w", response.ClusterId, last, errOtherHistory)
-	case !isContinued && response.ReleasedIndex > last.Index:
+	case hasGap:
 		f.backupCause = fmt.Sprintf("no reachable voter still has the entries after %s, so the copied log has a gap", last)
 	case f.historyID != f.current.Backup.HistoryID:
 		f.backupCause = "the cluster has recovered from a data loss"

@@ -145,6 +145,30 @@ func TestFollowRefusesAClusterThatLacksCopiedEntries(t *testing.T) {
 	}
 }
 
+func TestFollowWaitsForTheOnlyVoterThatContinuesItsLogAfterARestore(t *testing.T) {
+	t.Parallel()
+	v, options := newTestVoter(t, 1), newFollowOptions(t.TempDir())
+	v.followOnce(options.Directory)
+	v.issueGrant("alice")
+	options.Once = false
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	var readCount atomic.Int32
+	testutil.RequireNoError(t, Follow(ctx, interceptedCluster{
+		testVoter: v,
+		afterRead: func(_ *pb.ReadLogSegmentRequest, response *pb.ReadLogSegmentResponse) error {
+			if readCount.Add(1) <= 3 {
+				// A voter of the restored cluster answers, whose archive lacks the entries.
+				response.Continuity, response.Segment, response.HistoryId = pb.ReadLogSegmentResponse_ABSENT, nil, response.HistoryId+1
+			} else if len(response.Segment) == 0 {
+				cancel()
+			}
+			return nil
+		},
+	}, options))
+	v.requireCurrentCopy(options.Directory, 1)
+}
+
 func TestFollowCopiesTheLogThroughAnOutageAndDuringABackup(t *testing.T) {
 	t.Parallel()
 	v, options := newTestVoter(t, 1), newFollowOptions(t.TempDir())
