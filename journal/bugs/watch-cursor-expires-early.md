@@ -6,3 +6,4 @@
 - **Fix:** it reads earlier ones from the archive, as an export does. A replica without them answers `RECOVERING`, on which the SDK asks another.
 - **Cost:** such a watch decodes segments. Records that the disk budget has dropped still expire it.
 - **Test:** `TestWatchResumesFromTheArchive`.
+- **Later:** after the floor had stepped by hours, the cursor of the shared feed expired, which also ended a new watch with a valid cursor. The feed now restarts, and each watcher is judged by its own cursor (`TestFeedContinuesAfterItsOwnCursorHasExpired`).

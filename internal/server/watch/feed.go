@@ -212,6 +212,11 @@ func (h *Hub) runFeed(ctx context.Context, f *feed) (err error) {
 			events, end, err = reader.ReadChanges(start, limit)
 			return err
 		})
+		if err != nil && apierror.From(err).Reason == apierror.CursorExpired && len(previous.pages) > 0 {
+			// The feed starts again at the end of the state. Each watcher then reads from its own cursor, which may be newer.
+			f.publishState(&feedState{})
+			continue
+		}
 		if err != nil {
 			return err
 		}
