@@ -39,6 +39,9 @@ func (p *Parent) OfferSublease(isRequested bool) *sublease.Offer {
 	// Counting the whole duration as unobserved time makes the interval and the evidence hold until its end.
 	interval, failure := view.Estimate.GetInterval(now, duration, view.Summary.Floor)
 	offer := &sublease.Offer{Machine: view.Machine, Summary: view.Summary}
+	if failure != nil || view.ClockFailure != nil {
+		offer.TimeBounds = new(p.node.GetTimeBounds())
+	}
 	// With a faulty timebase, a promise could block writes for much longer than its duration.
 	offer.HasLease = duration > 0 && failure == nil && view.ClockFailure == nil && !p.node.clocks.timebases.HasDisagreement()
 	if offer.HasLease && isRequested {

@@ -28,4 +28,5 @@ Nothing is saved or copied, so the rules about steps, two message fields and the
 
 **Wrong at first.** The first version refused the metrics of every replica that was not ready, which CI found. An independent model tester found that one fast voter made ready replicas refuse the status to valid tokens.
 
-**Remains.** The feed of an agent that answers locally ends only when its certificate is known to have expired. That agent answers no check without a clock.
+**Agents.** The feed of an agent at first went on until its certificate was known to have expired. An undecided certificate now gets neither changes nor a snapshot.
+Its stream stays open, so that a short loss of clock evidence makes no agent reconnect.

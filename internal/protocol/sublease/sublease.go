@@ -44,6 +44,8 @@ type Offer struct {
 	HasLease bool
 	// Terms is nil unless it did.
 	Terms *Terms
+	// TimeBounds is set while the replica has no decision interval, and then judges the credentials of agents.
+	TimeBounds *model.TimeBounds
 }
 
 // Terms is a promise to report no index above that of the offer's summary.

@@ -80,8 +80,16 @@ func (s *Subscription) BuildUpdate(offer *Offer) (update *wire.FeedUpdate, hasMo
 	if failure := s.Authorize(offer.Summary); failure != nil {
 		return nil, false, failure
 	}
-	entries, err := offer.Machine.GetFeedLog().ReadEntries(s.cursor, offer.Summary.Index)
 	update = &wire.FeedUpdate{ClusterFormat: uint32(offer.Summary.GetClusterFormat()), LacksLease: !offer.HasLease}
+	if offer.TimeBounds != nil {
+		// An agent whose credential may have expired keeps its stream, but gets neither changes nor a snapshot.
+		if failure := access.CheckValidityWithoutClock(s.caller, *offer.TimeBounds); failure != nil && failure.IsRetryable() {
+			return update, false, nil
+		} else if failure != nil {
+			return nil, false, failure
+		}
+	}
+	entries, err := offer.Machine.GetFeedLog().ReadEntries(s.cursor, offer.Summary.Index)
 	switch {
 	case errors.Is(err, feed.ErrCursorAhead) && s.aheadOfferCount < maxAheadOfferCount:
 		s.aheadOfferCount++
