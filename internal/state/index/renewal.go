@@ -107,6 +107,12 @@ func (s *Snapshot) MayBeRenewed(query model.Query, decision *model.Decision, max
 	return reader.MayBeRenewed(query, decision, s.reader.horizon, s.reader.interval, maxFinalExpiry, &budget)
 }
 
+// AssumeStarted makes the later results of s count the records that start by instant as started. Their ends are still judged
+// by the snapshot's interval. An instant of 0 has no effect.
+func (s *Snapshot) AssumeStarted(instant model.Time) {
+	s.reader.startedThrough, s.reader.isFuture = instant, instant != 0
+}
+
 // versionRetention is the least time, on the floor, for which a replaced version stays readable.
 const versionRetention = time.Minute
 

@@ -30,6 +30,8 @@ type reader struct {
 	horizon    model.Horizon
 	interval   model.Interval
 	suspension suspension
+	// startedThrough is 0, or a time after interval. The records that start by then count as started.
+	startedThrough model.Time
 	// lacksVersion is set once the horizon has needed a discarded version of an action set.
 	lacksVersion bool
 	meter        stepMeter
@@ -98,7 +100,7 @@ var noConditions = conditions{0, 0, 0, model.MinTime, model.MinTime, model.MaxTi
 func (c *conditions) includesReader(r *reader) bool {
 	return r.horizon.Index >= c.minIndex && r.horizon.Floor >= c.minFloor && r.suspension.throughSequence >= c.suspendedThrough &&
 		r.interval.Earliest >= c.minEarliest && r.interval.Earliest <= c.maxEarliest &&
-		r.interval.Latest >= c.minLatest && r.interval.Latest <= c.maxLatest &&
+		r.interval.Latest >= c.minLatest && r.interval.Latest <= c.maxLatest && r.startedThrough <= min(c.maxEarliest, c.maxLatest) &&
 		(c.actionSetIndex == 0 || c.actionSetIndex == r.index.actionSetIndex.Load())
 }
 
@@ -229,6 +231,9 @@ func (r *reader) rankLink(ref reference, current *scan) candidate {
 
 func (r *reader) rankGrant(grant *storedGrant, expiresAt model.Time, required *conditions) rank {
 	validity := model.EvaluateValidity(grant.notBefore, expiresAt, r.interval)
+	if r.startedThrough != 0 && grant.notBefore <= r.startedThrough {
+		validity = model.EvaluateValidity(model.MinTime, expiresAt, r.interval)
+	}
 	if validity == pb.Reason_EXPIRED {
 		required.minEarliest = max(required.minEarliest, expiresAt)
 		if r.horizon.Floor.Add(-model.RetryWindow) < expiresAt {

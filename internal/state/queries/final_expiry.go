@@ -20,6 +20,7 @@ func (r *Reader) AwaitsFinalExpiry() bool { return r.awaitsFinalExpiry }
 
 // runLookup returns the result of lookUp in interval. If some expiries before interval are not
 // final, it repeats lookUp at the time before those, and sets awaitsFinalExpiry unless the results are equal.
+// That repetition includes the records that have started since, because one path can have records of both kinds.
 // The tokens of two first pages always differ, which covers the results of the later pages too.
 func runLookup[Request any, Response proto.Message](
 	r *Reader, caller *wire.Caller, request Request, interval model.Interval,
@@ -27,6 +28,8 @@ func runLookup[Request any, Response proto.Message](
 ) (Response, error) {
 	response, err := lookUp(r, caller, request, interval)
 	if finalTime := getMaxFinalExpiry(r); err == nil && interval.Earliest > finalTime {
+		r.startedThrough = interval.Earliest
+		defer func() { r.startedThrough = 0 }()
 		earlier, err := lookUp(r, caller, request, model.Interval{Earliest: finalTime, Latest: finalTime})
 		r.awaitsFinalExpiry = r.awaitsFinalExpiry || err != nil || !proto.Equal(response, earlier)
 	}

@@ -53,6 +53,21 @@ func TestQueriesWaitOnlyForAnExpiryThatARenewalCanExtend(t *testing.T) {
 	expectQueriesToWait(f, "docs/a", false)
 }
 
+func TestQueriesWaitForARenewableMembershipOfAGrantThatStartsInTheStall(t *testing.T) {
+	f := statetest.NewFixture(t)
+	f.RunWrite("admin", `create_group {group: "sre"}`)
+	f.RunWrite("admin", `add_member {group: "sre" subject: "alice" ttl {seconds: 60}}`)
+	start := f.Now.Add(30 * time.Second).ToProto().Seconds
+	for range 5 { // The scan of several grants is cached.
+		f.RunWrite("admin", `grant {group: "sre" resource: "shared" actions: "read" not_before {seconds: %d} ttl {seconds: 3600}}`, start)
+		f.RunWrite("admin", `grant {subject: "alice" resource: "own" actions: "read" not_before {seconds: %d} ttl {seconds: 3600}}`, start)
+	}
+	f.ExpectCheck("alice", "shared", pb.Reason_NOT_YET_VALID)
+	f.Now = f.Now.Add(2 * time.Minute)
+	expectQueriesToWait(f, "shared", true)
+	expectQueriesToWait(f, "own", false)
+}
+
 func TestExplanationOfAnAllowCallsNoRenewableGrantExpired(t *testing.T) {
 	f := statetest.NewFixture(t)
 	f.IssueGrant("alice", time.Hour)

@@ -233,6 +233,7 @@ func listActions(
 	}
 	e := newExplainer(r, caller, query, interval)
 	defer e.snapshot.Close()
+	e.snapshot.AssumeStarted(r.startedThrough)
 	isAllowed := map[string]bool{}
 	if !e.walkCoveringGrants(false, func(g entity.Grant, membership index.Access) {
 		outcome := e.snapshot.EvaluateConditions(g.ID, index.ConditionQuery{Subject: query.Subject, Context: checkContext})

@@ -86,6 +86,7 @@ func openLookupPage(r *Reader, interval model.Interval, request lookupRequest, f
 	if encodedToken != "" {
 		p.current = r.view.Graph.OpenSnapshot(r.summary.GetHorizon(), interval)
 	}
+	p.current.AssumeStarted(r.startedThrough)
 	return p, nil
 }
 

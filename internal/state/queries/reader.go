@@ -1,6 +1,7 @@
 package queries
 
 import (
+	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/state/auditlog"
 	"polaris.example/grantd/internal/state/entity"
@@ -20,6 +21,8 @@ type Reader struct {
 	changedIndex      uint64
 	awaitsFinalExpiry bool
 	visibility        visibilityRules
+	// startedThrough is the argument of index.Snapshot.AssumeStarted for lookups.
+	startedThrough model.Time
 }
 
 // NewReader returns a Reader that owns snapshot. archive has the audit records that have left the state.
