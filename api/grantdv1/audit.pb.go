@@ -233,6 +233,7 @@ func (AuditGap_Cause) EnumDescriptor() ([]byte, []int) {
 
 // AuditRecord is what one log entry changed, and one line of an export. An entry with
 // both security events and routine events has one record for each run of either kind.
+// A run of over 512 KiB continues in another record.
 type AuditRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Counts the records from 1, without gaps.

@@ -454,6 +454,8 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [A very fast voter ended credentials early on all five](very-fast-voter-expires-credentials.md)
 - [A void approval counted again](void-approval-counts-again.md)
 - [Three reboots admitted a step if the other two voters were late](wait-for-lost-baseline-times-out.md)
+- [A lookup omitted a path while writes stalled](lookup-omits-path-in-stall.md)
+- [One audit record exceeded gRPC's default message size](audit-record-exceeds-message-limit.md)
 - [A watch's cursor expired after 128 MiB of audit records](watch-cursor-expires-early.md)
 - [A watch ended when its first token expired](watch-ends-with-first-token.md)
 - [A watch could not start while a site was silent](watch-fails-with-silent-site.md)

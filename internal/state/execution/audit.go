@@ -19,6 +19,9 @@ import (
 // maxQuotaExcessBytes is the size up to which the refusal that exhausts a quota is recorded completely.
 const maxQuotaExcessBytes = 4 << 10
 
+// maxRecordEventBytes ends an audit record. Watches and exports send whole records, and gRPC clients accept 4 MiB by default.
+const maxRecordEventBytes = 512 << 10
+
 // describeRequest sets what can be audited about request whether or not it is permitted.
 func describeRequest(change *pb.Change, request any) {
 	if named, hasSubject := request.(interface{ GetSubject() string }); hasSubject {
@@ -70,9 +73,12 @@ func (e *Context) auditWrite(event *pb.AuditEvent, write *pb.Write) {
 	if !e.admitAuditEvent(event) {
 		return
 	}
-	if len(e.records) == 0 || e.records[len(e.records)-1].Security != e.IsSecurityEvent {
+	if len(e.records) == 0 || e.records[len(e.records)-1].Security != e.IsSecurityEvent || e.recordEventBytes >= maxRecordEventBytes {
 		e.records = append(e.records, &pb.AuditRecord{Security: e.IsSecurityEvent})
-		e.call = nil
+		e.call, e.recordEventBytes = nil, 0
+	}
+	if e.HasRule(migration.LargeAuditRecordsAreSplit) {
+		e.recordEventBytes += event.SizeVT()
 	}
 	if e.call == nil {
 		audited := &e.buffers.calls.AllocateElements(1)[0]

@@ -26,6 +26,8 @@ type Context struct {
 	// expansionStepCount is the entry's use of MaxExpansionStepCount.
 	expansionStepCount int
 	writeContext
+	// recordEventBytes is the size of the events in the last of records.
+	recordEventBytes int
 	// records are the entry's so far. call is the current proposal's in the last of them, or nil.
 	records []*pb.AuditRecord
 	call    *pb.AuditCall

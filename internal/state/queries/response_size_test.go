@@ -54,13 +54,7 @@ func TestLongListIsPagedOrRefusedAndNeverPartial(t *testing.T) {
 func TestLargeGrantsAreSplitAmongWatchAndAuditResponses(t *testing.T) {
 	const grantCount = 1000
 	f := statetest.NewFixture(t)
-	f.RepeatWrite("admin", grantCount, func() *pb.Write {
-		write := f.NewGrant("alice", time.Minute)
-		for index := range 60 {
-			write.GetGrant().Actions = append(write.GetGrant().Actions, fmt.Sprintf("%0100d", index))
-		}
-		return write
-	})
+	f.RepeatWrite("admin", grantCount, func() *pb.Write { return newLargeGrant(f) })
 	cursor, expiryCount := queries.GetEndCursor(f.Machine.GetSummary()), 0
 	f.AdvanceTime(2 * time.Minute)
 	for end := queries.GetEndCursor(f.Machine.GetSummary()); cursor != end; {
@@ -79,4 +73,37 @@ func TestLargeGrantsAreSplitAmongWatchAndAuditResponses(t *testing.T) {
 		request.PageToken, matchCount = page.NextPageToken, matchCount+len(page.Matches)
 	}
 	testutil.RequireEqual(t, "match count", matchCount, grantCount)
+}
+
+func TestBatchOfLargeRevocationsIsSplitAmongWatchAndExportResponses(t *testing.T) {
+	const grantCount = 900
+	f, auditor := statetest.NewFixture(t), statetest.NewCaller("auditor")
+	var revocations []*pb.Write
+	for range grantCount {
+		revocations = append(revocations, f.NewRevoke(f.ExpectWrite("admin", newLargeGrant(f), statetest.Succeeded).Grant))
+	}
+	cursor, eventCount := queries.GetEndCursor(f.Machine.GetSummary()), 0
+	sequence := f.Machine.GetSummary().GetLastAuditSequence()
+	f.ApplyWrites("admin", revocations...)
+	for end := queries.GetEndCursor(f.Machine.GetSummary()); cursor != end; {
+		events, next, err := f.NewReader().ReadChanges(cursor, end)
+		testutil.RequireNoError(t, err)
+		requireDefaultMessageSize(t, &pb.WatchResponse{Events: events})
+		cursor, eventCount = next, eventCount+len(events)
+	}
+	testutil.RequireEqual(t, "event count", eventCount, grantCount)
+	for sequence < f.Machine.GetSummary().GetLastAuditSequence() {
+		page, err := f.NewReader().ExportAudit(auditor, &pb.ExportAuditRequest{StartSequence: sequence + 1})
+		testutil.RequireNoError(t, err)
+		requireDefaultMessageSize(t, page)
+		sequence = page.Records[len(page.Records)-1].Sequence
+	}
+}
+
+func newLargeGrant(f *statetest.Fixture) *pb.Write {
+	write := f.NewGrant("alice", time.Minute)
+	for index := range 60 {
+		write.GetGrant().Actions = append(write.GetGrant().Actions, fmt.Sprintf("%0100d", index))
+	}
+	return write
 }
