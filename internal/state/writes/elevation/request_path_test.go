@@ -152,7 +152,7 @@ func TestRemovalShortensRequestedAccessToTheRemainingPath(t *testing.T) {
 }
 
 func TestUpdateOfRequestersShortensRequestedAccessToTheRemainingPath(t *testing.T) {
-	const update = `update_entitlement {entitlement {entitlement_id: %q revision: 1 name: "db" requesters {stored_groups: "dba"}
+	const update = `update_entitlement {entitlement {entitlement_id: %q name: "db" requesters {stored_groups: "dba"}
 		resource: "db" actions: "read" additional_resources {resource: "logs" actions: "read"} max_ttl {seconds: 10800}}}`
 	f := newTwoTeamsFixture(t, migration.LatestFormat, 0)
 	request := requestFor(f, "alice", 3*time.Hour).Request
