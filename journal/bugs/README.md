@@ -454,6 +454,7 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [A very fast voter ended credentials early on all five](very-fast-voter-expires-credentials.md)
 - [A void approval counted again](void-approval-counts-again.md)
 - [Three reboots admitted a step if the other two voters were late](wait-for-lost-baseline-times-out.md)
+- [Cases that a client or a node cannot recognize](cases-with-equal-inputs.md)
 - [A lookup omitted a path while writes stalled](lookup-omits-path-in-stall.md)
 - [One audit record exceeded gRPC's default message size](audit-record-exceeds-message-limit.md)
 - [A watch's cursor expired after 128 MiB of audit records](watch-cursor-expires-early.md)

@@ -21,3 +21,7 @@ alternately on four busy cores. Other system calls are not traced.
 
 After `job & exec grantd exec ...`, the first process was a subreaper for that job too, and killed its later orphans if the supervisor was killed. A list of inherited
 process IDs cannot name them. A process that has children now starts one more copy of itself and only passes signals to it, which also removed that list.
+
+## Without tracing
+
+`--no-trace` gives up the only mechanism above by which the kernel acts, so killing both processes then spares the descendants. An expected-failure test records that.

@@ -147,6 +147,26 @@ func TestEndOfALongerElevationRestoresTheShorterExpiry(t *testing.T) {
 	}
 }
 
+func TestShortenedElevationShortensTheSession(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		var remaining *pb.Membership
+		for index, team := range []string{"sre", "dba"} {
+			f.RunWrite("admin", `create_group {group: %q}`, team)
+			remaining = f.RunWrite("admin", `add_member {group: %q subject: "alice" ttl {seconds: %d}}`, team, 600-570*index).Membership
+		}
+		f.RunWrite("admin", `create_entitlement {entitlement {
+			name: "docs" requesters {stored_groups: ["dba", "sre"]} resource: "docs/a" actions: "read" max_ttl {seconds: 60}}}`)
+		elevation := f.RunWrite("alice", `request_access {entitlement: "docs" justification: "x" ttl {seconds: 60}}`).Grant
+		f.replicateWrites()
+		s := f.openStream("alice")
+		s.sendRequest(newRegistration(1, "alice", "docs/a"))
+		s.requireExpiry(elevation)
+		f.RunWrite("admin", `remove_member {group: "sre" subject: "alice"}`)
+		f.replicateWrites()
+		s.requireExpiry(&pb.Grant{ExpiresAt: remaining.ExpiresAt})
+	})
+}
+
 // requireExpiry checks the session with the ID 1.
 func (s *fakeStream) requireExpiry(last *pb.Grant) {
 	s.Helper()

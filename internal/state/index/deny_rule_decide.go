@@ -84,7 +84,7 @@ func (r policyReader) evaluateDenyRule(rule *storedDenyRule, subject reference) 
 	switch endedIndex := rule.endedIndex.Load(); {
 	case rule.createdIndex > r.horizon.Index:
 		return effect
-	case validity == pb.Reason_EXPIRED:
+	case validity == pb.Reason_EXPIRED, rule.expiresAt <= r.startedThrough:
 		effect.NotBefore = rule.expiresAt
 		return effect
 	case endedIndex <= r.horizon.Index:
@@ -151,7 +151,8 @@ func (s *Snapshot) SelectDenyRules(pattern model.Pattern) (selected []SelectedDe
 		r.meter.countStep()
 		rule := r.arena.getDenyRule(entry.version)
 		switch endedIndex := rule.endedIndex.Load(); {
-		case rule.createdIndex > r.horizon.Index, rule.expiresAt <= r.interval.Earliest, !rule.getPattern(r.arena).Intersects(pattern):
+		case rule.createdIndex > r.horizon.Index, rule.expiresAt <= max(r.interval.Earliest, r.startedThrough),
+			!rule.getPattern(r.arena).Intersects(pattern):
 		case endedIndex <= r.horizon.Index:
 			s.changedIndex = max(s.changedIndex, endedIndex)
 		default:
