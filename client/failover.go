@@ -76,7 +76,7 @@ func (f *failover) selectHedge(current *replica, now, waited time.Duration) *rep
 		return nil
 	}
 	isSuspect := stall > f.hedging.minStall || current.isRefusing() || hasStopped
-	isDue := waited >= f.hedging.slowDelay ||
+	isDue := waited >= current.scaleDelay(f.hedging.slowDelay) ||
 		isSuspect && !target.isRefusing() ||
 		f.hedging.isHedgedNearby && target.getCost(now) <= offSiteCost
 	isMoved := stall >= failedStallDuration && (len(f.tried) == 1 || !target.isDialed() || f.hasOutlivedTried(target, now)) ||

@@ -61,8 +61,15 @@ type health struct {
 	saturatedUntil atomic.Int64
 	// congestionDelay is how long the replica last kept this client waiting. It counts until congestedUntil.
 	congestionDelay, congestedUntil atomic.Int64
+	// extraDelay is by how much the replica says that the longest round trip in its cluster exceeds baseRoundTrip.
+	extraDelay atomic.Int64
 	// refusal is why the replica cannot decide checks; nil if it can.
 	refusal atomic.Pointer[Error]
+}
+
+// scaleDelay converts a delay that suits round trips of up to baseRoundTrip to the distances in the replica's cluster.
+func (h *health) scaleDelay(delay time.Duration) time.Duration {
+	return delay + min(delay, slowCallDelay)*time.Duration(h.extraDelay.Load())/baseRoundTrip
 }
 
 // getCost estimates how long the replica would take over a request. A stall counts

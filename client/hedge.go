@@ -6,6 +6,8 @@ import (
 )
 
 const (
+	// The delays below suit round trips between sites of up to baseRoundTrip. A replica can add up to maxExtraDelay to that.
+	baseRoundTrip, maxExtraDelay = 100 * time.Millisecond, 300 * time.Millisecond
 	// slowCheckDelay is the longest that a check normally waits for a concurrent
 	// write or a quorum round.
 	slowCheckDelay = 150 * time.Millisecond

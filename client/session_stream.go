@@ -149,7 +149,7 @@ func (f *streamFollower) sendNextRequest(isDue bool) (isNeeded bool) {
 	}
 	m.mutex.Unlock()
 	if f.isAwaitingConfirmation = request != nil; request != nil {
-		roundTrip := time.Duration(f.stream.replica.roundTrip.Load())
+		roundTrip := time.Duration(f.stream.replica.roundTrip.Load() + f.stream.replica.extraDelay.Load())
 		f.baseTimeout = roundTrip + confirmationTimeout + time.Duration(sessionCount)*sessionEvaluationDuration
 		f.timer.Reset(f.baseTimeout + f.extraTimeout)
 		f.requests <- request

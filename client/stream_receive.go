@@ -71,7 +71,8 @@ func (s *checkStream) removeAnswered(response *streamResponse, answered []answer
 			shedCount++
 		}
 		// Latency alone can be a wait for a write, which is as long at every replica.
-		if now-m.queuedAt >= slowCheckDelay && !check.isExpensive && (result.Error != nil || check.isHedged && check.isFinished()) {
+		isSlow := now-m.queuedAt >= s.replica.scaleDelay(slowCheckDelay)
+		if isSlow && !check.isExpensive && (result.Error != nil || check.isHedged && check.isFinished()) {
 			s.replica.observeCongestion(now, now-m.queuedAt)
 		}
 		answered = append(answered, answeredCheck{pendingCheck: *check, result: result, queuedAt: m.queuedAt})

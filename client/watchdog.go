@@ -98,6 +98,7 @@ func (s *checkStream) receiveHeartbeat(response *streamResponse) {
 	defer s.mutex.Unlock()
 	now := readClock()
 	s.needsCallerClock = s.needsCallerClock || response.header.NeedsCallerClock
+	s.replica.extraDelay.Store(int64(min(time.Duration(response.header.ExtraDelayMillis)*time.Millisecond, maxExtraDelay)))
 	if s.heartbeatSentAt != 0 {
 		s.replica.observeHeartbeat(now - s.heartbeatSentAt)
 		if s.answeredHeartbeatCount >= initialHeartbeatCount {
@@ -186,7 +187,7 @@ func (s *checkStream) inspectMessages() (hedges []hedge) {
 	next := now + heartbeatInterval
 	for _, m := range s.messages {
 		if now >= m.inspectAt || isNewStall {
-			m.inspectAt = getRevisitTime(now, m.queuedAt, overdueDelay)
+			m.inspectAt = getRevisitTime(now, m.queuedAt, overdueDelay, s.replica.scaleDelay(slowCheckDelay))
 			hedges = s.inspectMessage(m, now, hedges)
 			// The heartbeat also measures the backlog, if that is why the message is overdue.
 			isBacklogged := !s.hasBeenRead(m) && s.probedAt <= now-probeInterval
@@ -243,9 +244,9 @@ func (s *checkStream) hasBeenRead(m *message) bool {
 // getRevisitTime doubles the age at which an overdue check is inspected, apart from the
 // ages at which the hedge policy changes. Go runs timers ahead of network reads, so
 // frequent inspections in a busy process would delay the answers that they wait for.
-func getRevisitTime(now, queuedAt, overdueDelay time.Duration) time.Duration {
+func getRevisitTime(now, queuedAt, overdueDelay, slowDelay time.Duration) time.Duration {
 	next := now + max(overdueDelay, now-queuedAt)
-	for _, age := range [...]time.Duration{failedStallDuration + overdueDelay, slowCheckDelay, undialedCost + overdueDelay} {
+	for _, age := range [...]time.Duration{failedStallDuration + overdueDelay, slowDelay, undialedCost + overdueDelay} {
 		if queuedAt+age > now {
 			next = min(next, queuedAt+age)
 		}
@@ -285,6 +286,6 @@ func (s *checkStream) inspectMessage(m *message, now time.Duration, hedges []hed
 // isSlowEverywhere reports whether an overdue check of a healthy replica would take as long at any other. That
 // holds for an expensive check. One that a later check has overtaken waits for a write, normally for under slowCheckDelay.
 func (s *checkStream) isSlowEverywhere(m *message, checkIndex int, now time.Duration) bool {
-	isOvertaken := m.firstID+uint64(checkIndex) < s.highestAnsweredID && now-m.queuedAt < slowCheckDelay
+	isOvertaken := m.firstID+uint64(checkIndex) < s.highestAnsweredID && now-m.queuedAt < s.replica.scaleDelay(slowCheckDelay)
 	return (m.checks[checkIndex].isExpensive || isOvertaken) && s.replica.getStall(now) == 0 && !s.replica.isRefusing()
 }

@@ -12,6 +12,8 @@ The [glossary](../docs/glossary.md) defines the terms. An entry's figures, names
 |  | [lease-stall](decisions/lease-stall.md) | How long must writes and racing checks wait for a failed holder? |
 |  | [lease-backoff](decisions/lease-backoff.md) | When does a node that has stalled writes get leases again? |
 |  | [revoke-latency](decisions/revoke-latency.md) | Which part of a revoke's latency can be avoided? |
+|  | [pair-commit](decisions/pair-commit.md) | Can six voters write as fast as five? |
+|  | [round-trip-timings](decisions/round-trip-timings.md) | How do the timings follow the distances, and the thresholds the number of voters? |
 |  | [early-commit](decisions/early-commit.md) | Can a follower commit without a round trip to the leader? |
 |  | [lease-exchange](decisions/lease-exchange.md) | What may the lease protocol depend on? |
 |  | [quorum-rounds](decisions/quorum-rounds.md) | How can two cores afford a quorum round for every check? |

@@ -357,6 +357,11 @@ func (m *CheckStreamResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ExtraDelayMillis != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExtraDelayMillis))
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.NeedsCallerClock {
 		i--
 		if m.NeedsCallerClock {
@@ -990,6 +995,9 @@ func (m *CheckStreamResponse) SizeVT() (n int) {
 	}
 	if m.NeedsCallerClock {
 		n += 2
+	}
+	if m.ExtraDelayMillis != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExtraDelayMillis))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2111,6 +2119,25 @@ func (m *CheckStreamResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NeedsCallerClock = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExtraDelayMillis", wireType)
+			}
+			m.ExtraDelayMillis = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExtraDelayMillis |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

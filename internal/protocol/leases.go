@@ -6,6 +6,7 @@ import (
 	"polaris.example/grantd/internal/protocol/exchange"
 	"polaris.example/grantd/internal/protocol/lease"
 	"polaris.example/grantd/internal/protocol/membership"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -29,19 +30,28 @@ func (m *raftMember) newExchange() *exchange.Exchange {
 	n := m.node
 	lastIndex, _ := n.disk.GetLogPosition()
 	return exchange.New(exchange.Config{
-		Self:      exchange.Identity{HolderID: lease.HolderID{Node: n.config.Node, Incarnation: m.holderIncarnation}, RaftID: m.RaftID},
-		Durations: lease.GetDurations(n.config.MayFreeze),
-		Holder:    lease.NewHolder(n.sentRound, n.summary.Index),
-		Grantor:   lease.NewGrantor(&n.clocks.timebases, n.clocks.getLeaseClock(), n.summary.Index, lastIndex),
-		Peers:     n.peers,
-		Effects:   leaseEffects{m},
+		Self:    exchange.Identity{HolderID: lease.HolderID{Node: n.config.Node, Incarnation: m.holderIncarnation}, RaftID: m.RaftID},
+		Holder:  lease.NewHolder(n.sentRound, n.summary.Index),
+		Grantor: lease.NewGrantor(&n.clocks.timebases, n.clocks.getLeaseClock(), n.summary.Index, lastIndex),
+		Peers:   n.peers,
+		Effects: leaseEffects{m},
 	})
 }
 
 func (m *raftMember) hasQuorum() bool { return m.leases.HasQuorum(m.node.tick) }
 
+func (m *raftMember) getLeaseDurations() lease.Durations {
+	n := m.node
+	// A grantor of version 0.4.0 lets a shorter request end a longer lease, so durations are constant while one can be in the cluster.
+	if n.summary.GetClusterFormat() < migration.Format5 {
+		return lease.GetDurations(n.config.MayFreeze, 0)
+	}
+	return lease.GetDurations(n.config.MayFreeze, n.delays.Own)
+}
+
 func (m *raftMember) tickLeases() {
 	n := m.node
+	m.leases.SetExtraDelays(n.delays)
 	hasClock := n.clocks.getClockFailure() == nil
 	if n.config.DisableLeases || n.stopping || n.clocks.timebases.HasDisagreement() || !hasClock {
 		m.leases.DisableTiming()
@@ -100,7 +110,7 @@ func (m *raftMember) sendRound(recipients membership.Values) {
 	nonce := n.environment.DrawNonce()
 	isClockValid := n.clocks.getClockFailure() == nil && !n.stopping
 	cluster := n.getCluster()
-	n.sentRound = m.leases.SendRound(n.environment.ReadClocks(), nonce, recipients, &wire.LeaseRequest{
+	n.sentRound = m.leases.SendRound(n.environment.ReadClocks(), nonce, m.getLeaseDurations(), recipients, &wire.LeaseRequest{
 		LeaseRequested:           isClockValid && m.isServing() && !n.config.DisableLeases,
 		ClockValid:               isClockValid,
 		LeaderCostNanos:          int64(cluster.GetLeaderCost(m.hasQuorum())),

@@ -93,6 +93,7 @@ func (n *Node) tickLinks() {
 	if hasQuorum || n.member == nil {
 		n.driver.quorumLostAt = n.tick
 	}
+	n.links.SetExtraDelay(n.delays.Own.ToTicks())
 	wasStopped := n.links.Tick(n.links.readSample(), hasQuorum)
 	if wasStopped {
 		n.links.isDiskProved = false

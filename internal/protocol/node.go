@@ -16,6 +16,7 @@ import (
 	"polaris.example/grantd/internal/protocol/election"
 	"polaris.example/grantd/internal/protocol/forwarder"
 	"polaris.example/grantd/internal/protocol/localdisk"
+	"polaris.example/grantd/internal/protocol/membership"
 	"polaris.example/grantd/internal/protocol/peers"
 	"polaris.example/grantd/internal/protocol/recovery"
 	"polaris.example/grantd/internal/protocol/synclease"
@@ -110,6 +111,10 @@ type Node struct {
 	nodes       []*pb.Node
 	peers       peers.Table
 	trust       *trustDriver
+	// delays is recomputed at each tick.
+	delays peers.ExtraDelays
+	// nonvotingNodes is membership.ListNonvotingNodes as of summary.
+	nonvotingNodes []string
 
 	phase phase
 	// stopping is true during a graceful stop, which can begin in any phase.
@@ -169,6 +174,10 @@ func NewNode(options NodeOptions) *Node {
 }
 
 func (n *Node) setSummary(summary *tables.Summary) {
+	if n.summary == nil || n.summary.Membership != summary.Membership {
+		n.nonvotingNodes = membership.ListNonvotingNodes(summary.Membership)
+		n.links.SetNonvotingNodes(n.nonvotingNodes)
+	}
 	n.summary, n.clocks.floor = summary, summary.Floor
 	n.trust.updateNodes()
 }
@@ -176,6 +185,8 @@ func (n *Node) setSummary(summary *tables.Summary) {
 // Tick advances every timer by TickInterval.
 func (n *Node) Tick() {
 	n.tick++
+	n.delays = n.peers.GetExtraDelays(n.tick)
+	n.clocks.tracker.ExtraDelay = n.delays.Cluster.ToDuration()
 	n.clocks.advanceTimers(n.tick, n.sentRound)
 	// While an image is installed, the save of the baseline waits for a lock, and not for the disk.
 	n.diskWork.Tick(n.tick, n.clocks.isSavingBaseline && n.machine != nil)
@@ -308,7 +319,10 @@ func (n *Node) GetTimeBounds() model.TimeBounds { return *n.clocks.timeBounds.Lo
 
 // getCluster returns the present tick, and what the replica knows of the other nodes.
 func (n *Node) getCluster() election.Cluster {
-	return election.Cluster{Now: n.tick, Self: n.config.Node, Nodes: n.nodes, Peers: n.peers}
+	return election.Cluster{
+		Now: n.tick, Self: n.config.Node, Nodes: n.nodes, NonvotingNodes: n.nonvotingNodes, Peers: n.peers,
+		ExtraDelay: n.delays.Cluster.ToTicks(),
+	}
 }
 
 func (n *Node) startCompaction() {

@@ -138,8 +138,7 @@ func (d *trustDriver) discardRepliesOfChangedNodes(nodes []*pb.Node) {
 		node := membership.FindNode(nodes, previous.Name)
 		isReplaced := len(previous.PeerKeys) > 0 && !trust.ContainsKey(node.GetPeerKeys(), trustsync.GetNewestPeerKey(previous))
 		if isReplaced || node.GetPeerAddress() != previous.PeerAddress {
-			peer := d.node.peers.GetPeer(previous.Name)
-			peer.RepliedAt, peer.MinRound = 0, d.node.sentRound+1
+			d.node.peers.GetPeer(previous.Name).ResetPath(d.node.sentRound + 1)
 		}
 	}
 }

@@ -151,7 +151,8 @@ func (m *raftMember) handleEnvelope(from string, envelope *wire.Envelope) {
 	sender.Endorsements = m.syncLeases.DecodeEndorsements(from, envelope.Endorsement)
 	m.node.forwarder.HandleReceipts(m.node.tick, envelope.ProposalReceipts)
 	switch body := envelope.Body.(type) {
-	case *wire.Envelope_Raft, *wire.Envelope_ConditionalCommit, *wire.Envelope_RelayedAppend:
+	case *wire.Envelope_Raft, *wire.Envelope_ConditionalCommit, *wire.Envelope_RelayedAppend,
+		*wire.Envelope_PairCommit, *wire.Envelope_PartnerAcknowledgement:
 		if m.consensus != nil {
 			m.consensus.HandleEnvelope(sender, envelope)
 		}

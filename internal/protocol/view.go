@@ -3,7 +3,6 @@ package protocol
 import (
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/protocol/check"
-	"polaris.example/grantd/internal/protocol/lease"
 )
 
 // The parameters and results of the methods that a Node has from its check.Checker.
@@ -51,11 +50,11 @@ func (n *Node) publishView() {
 		view.ConfirmedRound, view.RoundBarrierIndex = m.leases.GetProvenRound()
 		view.AppliedIndex, view.HistoryID, view.HasConfirmers = n.summary.Index, n.summary.GetHistoryID(), n.config.HasConfirmers()
 		view.MaxFinalExpiry = m.releasedFloor.GetMaxFinalExpiry(view.ReleasedIndex)
-		view.LeaseRound, view.LeaseSentAt = m.leases.GetLease()
+		view.LeaseRound, view.LeaseSentAt, view.Durations = m.leases.GetLease()
 		m.accessHistory = m.accessHistory.DropReleased(view.ReleasedIndex)
 		view.AccessHistory, view.CheckIndex = m.accessHistory, n.machine.GetIndex().GetReader()
 		view.LoadedIndex, view.ReadIndex = n.loadedIndex, max(m.leases.GetReadIndex(), n.loadedIndex)
-		view.Durations = lease.GetDurations(n.config.MayFreeze)
+		view.ExtraDelay = n.delays.Cluster.ToDuration()
 		view.MayFreeze, view.HasIndependentCallers = n.clocks.mayFreeze(), n.config.canUseCallerClocks()
 		view.Delay = m.predictDelay(&view)
 	}

@@ -27,6 +27,20 @@ var timingRules = []struct{ inequality, reason string }{
 	{"clock.maxTickLead <= toDuration(clock.deadTickCount-1)", "the lease clock stands still for as long as it can later gain"},
 	{"protocol.timerMarginDivisor < clock.driftDivisor", "a timer fires after its deadline on the lease clock"},
 
+	// The longest supported round trip. The other rules describe peers.BaseRoundTrip, and both of their sides grow with the extra delay.
+	{"2*exchange.maxTimedDelay == peers.BaseRoundTrip", "the extra delay starts where the constants end"},
+	{
+		"2*(lease.continuousHeldDuration+peers.MaxExtraDelay)/clock.driftDivisor < lease.continuousHonoredDuration-lease.continuousHeldDuration",
+		"a grantor also honors the longest lease for longer than its holder uses it",
+	},
+	{"lease.continuousHonoredDuration + peers.MaxExtraDelay <= lease.MaxHonoredDuration", "no measurement makes a lease outlast a restart wait"},
+	{"lease.continuousHeldDuration + peers.MaxExtraDelay < check.maxLeaseAge", "a replica with the longest lease is ready"},
+	{
+		"witness.PollInterval + lease.continuousHeldDuration + peers.MaxExtraDelay < clock.preferredAgeLimit",
+		"the evidence of a round is counted for as long as the longest lease is used",
+	},
+	{"peers.BaseRoundTrip + peers.MaxExtraDelay < clock.DefaultMaxUncertainty", "distance alone makes no interval too wide"},
+
 	// Leases and subleases follow each other without a gap.
 	{
 		"2*toDuration(protocol.roundInterval) + 2*exchange.maxTimedDelay < lease.continuousHeldDuration",
@@ -82,7 +96,7 @@ var timingRules = []struct{ inequality, reason string }{
 		"a grantor honors a sync lease for longer than its holder uses it, if their clocks drift apart",
 	},
 	{
-		"lease.mayFreezeHeldDuration + 2*lease.mayFreezeHeldDuration/clock.driftDivisor < synclease.releaseDelay",
+		"lease.maxEndorsedHeldDuration + 2*lease.maxEndorsedHeldDuration/clock.driftDivisor < synclease.releaseDelay",
 		"a pinned triple releases nothing during a read lease that an image has forgotten",
 	},
 	{"continuity.MaxGap + continuity.maxAnchorError < synclease.abandonmentDelay", "an image from before a confirmation is detected"},

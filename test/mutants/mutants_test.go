@@ -59,6 +59,7 @@ var mutants = slices.Concat(
 	subleaseMutants,
 	electionMutants,
 	earlyCommitMutants,
+	leaseDurationMutants,
 	pacingMutants,
 	leaseBackoffMutants,
 	recoveryMutants,

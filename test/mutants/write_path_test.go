@@ -10,7 +10,7 @@ const (
 var earlyCommitMutants = []mutant{
 	{
 		name:            "conditional commit for the leader's whole log",
-		edits:           []edit{{earlyCommitFile, "log.getQuorumIndex(raftID)", "uint64(math.MaxUint64)"}},
+		edits:           []edit{{earlyCommitFile, "log.getQuorumIndex(raftIDs)", "uint64(math.MaxUint64)"}},
 		scenario:        "TestFollowerAppliesNoEntryThatLacksAMajority",
 		expectedFailure: `applied another history`,
 	},
@@ -19,6 +19,43 @@ var earlyCommitMutants = []mutant{
 		edits:           []edit{{"protocol/consensus/early_commit.go", " || commit.Hash != ", " || 0 == "}},
 		scenario:        "TestConditionalCommitCoversNoEntryOfAnotherHistory",
 		expectedFailure: `applied another history`,
+	},
+	{
+		name:            "pair commit without the partner's hash",
+		edits:           []edit{{"protocol/earlycommit/pair.go", " && hash == position.hash", ""}},
+		scenario:        "TestPairCommitNeedsThePartnersCopyOfTheSameEntry",
+		expectedFailure: `c1 applied index`,
+	},
+	{
+		name:            "pair commit with a partner of any Raft ID",
+		edits:           []edit{{"protocol/earlycommit/pair.go", "message.PartnerRaftId == p.verified.raftID && ", ""}},
+		scenario:        "TestPairCommitNeedsBothAcknowledgements",
+		testPackage:     "protocol/earlycommit",
+		expectedFailure: `another Raft ID`,
+	},
+	{
+		name:            "pair commit with a partner of any term",
+		edits:           []edit{{"protocol/earlycommit/pair.go", "commit.Term == p.verified.term && ", ""}},
+		scenario:        "TestPairCommitNeedsBothAcknowledgements",
+		testPackage:     "protocol/earlycommit",
+		expectedFailure: `another term`,
+	},
+}
+
+var leaseDurationMutants = []mutant{
+	{
+		name:            "varying lease is ended by a shorter request",
+		edits:           []edit{{"protocol/lease/grantor.go", "max(lease.expiresAt, ", "max(0, "}},
+		scenario:        "TestGrantorHonorsEveryUsedLeaseWhateverItsDuration",
+		testPackage:     "protocol/lease",
+		expectedFailure: `used but not honored`,
+	},
+	{
+		name:            "varying lease ignores later rounds",
+		edits:           []edit{{"protocol/lease/holder.go", "h.shortenLeases(durations)", ""}},
+		scenario:        "TestGrantorHonorsEveryUsedLeaseWhateverItsDuration",
+		testPackage:     "protocol/lease",
+		expectedFailure: `used but not honored`,
 	},
 }
 

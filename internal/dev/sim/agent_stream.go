@@ -35,7 +35,7 @@ func (s *feedStream) isClosed() bool { return s.agent.stream != s }
 
 func (s *feedStream) sendMessage(queue *orderedQueue, deliver func()) {
 	c := s.agent.cluster
-	delay := getDelay(s.agent.name, s.parent.name) + c.drawDuration(0, time.Millisecond+s.agent.extraDelay)
+	delay := c.getDelay(s.agent.name, s.parent.name) + c.drawDuration(0, time.Millisecond+s.agent.extraDelay)
 	if queue.deliveries = append(queue.deliveries, delivery{c.now + delay, deliver}); len(queue.deliveries) == 1 {
 		c.scheduleEvent(delay, func() { s.deliverMessage(queue) })
 	}

@@ -54,6 +54,8 @@ type Options struct {
 	// ConfirmerCount is confirmer_count. Each node has a zone of its own, unless ZoneByNode has one for it.
 	ConfirmerCount int
 	ZoneByNode     map[string]string
+	// RoundTrips is 30, 42 and 75 ms if it is not set.
+	RoundTrips RoundTrips
 	// CallersMayFreeze omits the declaration independent_callers.
 	CallersMayFreeze bool
 	// RetainLog keeps the production log size. Otherwise the log is tiny, so that transfers are frequent.
@@ -119,6 +121,7 @@ type cluster struct {
 // newCluster returns a cluster of freshly initialized machines that are booting.
 func newCluster(options Options) *cluster {
 	options.VoterCount = cmp.Or(options.VoterCount, model.DefaultVoterCount)
+	options.RoundTrips = cmp.Or(options.RoundTrips, polarisRoundTrips)
 	c := &cluster{
 		options:          options,
 		random:           rand.New(rand.NewPCG(options.Seed, 0)),

@@ -27,15 +27,26 @@ func newNetwork(c *cluster) network {
 	return network{cluster: c, blocked: map[link]bool{}, lastArrival: map[link]time.Duration{}}
 }
 
+// RoundTrips holds the round trips between the sites a and b, b and c, and a and c.
+type RoundTrips [3]time.Duration
+
+var (
+	polarisRoundTrips = RoundTrips{30 * time.Millisecond, 42 * time.Millisecond, 75 * time.Millisecond}
+	globalRoundTrips  = RoundTrips{85 * time.Millisecond, 170 * time.Millisecond, 230 * time.Millisecond}
+	// With remoteSiteRoundTrips, site c has the longest supported round trip to a majority. With maxRoundTrips, every site has.
+	remoteSiteRoundTrips = RoundTrips{30 * time.Millisecond, 390 * time.Millisecond, 400 * time.Millisecond}
+	maxRoundTrips        = RoundTrips{400 * time.Millisecond, 400 * time.Millisecond, 400 * time.Millisecond}
+)
+
 // getDelay returns half the round trip between the sites of two nodes.
-func getDelay(from, to string) time.Duration {
+func (c *cluster) getDelay(from, to string) time.Duration {
 	switch sites := string(min(from[0], to[0])) + string(max(from[0], to[0])); sites {
 	case "ab":
-		return 15 * time.Millisecond
+		return c.options.RoundTrips[0] / 2
 	case "bc":
-		return 21 * time.Millisecond
+		return c.options.RoundTrips[1] / 2
 	case "ac":
-		return 37500 * time.Microsecond
+		return c.options.RoundTrips[2] / 2
 	default:
 		return 200 * time.Microsecond
 	}
@@ -67,7 +78,7 @@ func (n *network) sendEnvelope(from, to string, envelope *wire.Envelope) {
 // deliverInOrder delivers envelope after the delay of path and extraDelay, and after the earlier messages of path.
 func (n *network) deliverInOrder(path link, envelope *wire.Envelope, extraDelay time.Duration) {
 	c := n.cluster
-	arrival := max(n.lastArrival[path], c.now+getDelay(path.from, path.to)+extraDelay)
+	arrival := max(n.lastArrival[path], c.now+c.getDelay(path.from, path.to)+extraDelay)
 	n.lastArrival[path] = arrival
 	c.scheduleEvent(arrival-c.now, func() { n.deliverEnvelope(path, envelope) })
 }

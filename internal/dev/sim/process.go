@@ -314,7 +314,7 @@ func (p *process) sendExitNotice() {
 	c := p.cluster
 	for _, m := range c.machines[:min(c.options.VoterCount, len(c.machines))] {
 		if p.exitNotice != nil && m.name != p.name && !c.network.blocked[link{p.name, m.name}] && !c.network.drawFault() {
-			c.scheduleEvent(getDelay(p.name, m.name)+c.drawDuration(0, 20*time.Millisecond), func() {
+			c.scheduleEvent(c.getDelay(p.name, m.name)+c.drawDuration(0, 20*time.Millisecond), func() {
 				if receiver := m.process; receiver != nil {
 					receiver.postEvent(func() { receiver.node.ObserveExit(p.exitNotice) })
 				}

@@ -101,7 +101,7 @@ func (l *racingLoad) expectAtMost(name string, latenciesBySite map[string][]time
 func TestRacingCheckWaitsForOneHop(t *testing.T) {
 	s := newScenario(t, Options{Seed: 1, RetainLog: true})
 	load := s.runRacingLoad(s.machines, 2*time.Second)
-	load.expectAtMost("racing check", load.racingLatencies, getDelay("a1", "c1")+7*time.Millisecond)
+	load.expectAtMost("racing check", load.racingLatencies, s.getDelay("a1", "c1")+7*time.Millisecond)
 	load.expectAtMost("check after the acknowledgement", load.followingLatencies, 2*time.Millisecond)
 	load.expectAtMost("write", load.writeLatencies, 130*time.Millisecond)
 }

@@ -153,7 +153,7 @@ func TestCatchUpOverASlowLinkRepeatsFewEntries(t *testing.T) {
 		receivedSize += size
 		idleAt[path] = max(idleAt[path], s.now) + time.Duration(1+size)*time.Second/bytesPerSecond
 		p := c1.process
-		s.scheduleEvent(idleAt[path]-s.now+getDelay(path.from, path.to), func() { p.postEvent(func() { p.node.Receive(path.from, envelope) }) })
+		s.scheduleEvent(idleAt[path]-s.now+s.getDelay(path.from, path.to), func() { p.postEvent(func() { p.node.Receive(path.from, envelope) }) })
 		return true
 	}
 	c1.startProcess()

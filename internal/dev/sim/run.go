@@ -42,12 +42,22 @@ func drawOptions(seed uint64, trace io.Writer) Options {
 		MarkBeyondRestore:   shape.IntN(4) == 0,
 		MaxFloorAge:         time.Duration(shape.IntN(2)) * shortFloorAge,
 		MayRestoreSnapshots: seed >= firstExtendedSeed && shape.IntN(2) == 0,
+		RoundTrips:          drawRoundTrips(seed),
 		Trace:               trace,
 	}
 	if seed >= FirstSixVoterSeed {
 		return drawSixVoterOptions(options, shape)
 	}
 	return options
+}
+
+// drawRoundTrips gives distant sites to the billion seeds from 5,000,000,000, and to those from 9,000,000,000.
+func drawRoundTrips(seed uint64) RoundTrips {
+	if billion := seed / 1_000_000_000; billion != 5 && billion != 9 {
+		return polarisRoundTrips
+	}
+	choices := []RoundTrips{globalRoundTrips, globalRoundTrips, remoteSiteRoundTrips, maxRoundTrips}
+	return choices[rand.New(rand.NewPCG(seed, 9_000_000_000)).IntN(len(choices))]
 }
 
 func runCluster(options Options, addedWorkloads ...func(*workload)) (Counts, error) {
@@ -293,7 +303,7 @@ func (c *cluster) checkAndWait(m *machine, query model.Query, mode checkMode) (r
 
 // waitForCalls completes the history. It stops the replicas first, so that the timeouts cost no simulation.
 func (c *cluster) waitForCalls() {
-	c.runFor(300 * time.Millisecond)
+	c.runFor(4 * slices.Max(c.options.RoundTrips[:]))
 	for _, m := range c.listAllMachines() {
 		m.mustAnswer = false
 		m.killProcess()

@@ -169,7 +169,7 @@ func TestReadAfterAFreezeGetsANewInterval(t *testing.T) {
 // stallLinks holds all traffic of m for duration, and then delivers it in order.
 func (s scenario) stallLinks(m *machine, duration time.Duration) {
 	for _, other := range s.getOthers(m) {
-		arrival := s.now + duration + getDelay(m.name, other.name)
+		arrival := s.now + duration + s.getDelay(m.name, other.name)
 		s.network.lastArrival[link{m.name, other.name}] = arrival
 		s.network.lastArrival[link{other.name, m.name}] = arrival
 	}

@@ -132,7 +132,7 @@ func (v *View) evaluateGroup(batch *Batch, proof *freshness.Proof, group []*Chec
 
 // awaitsNarrowerInterval reports whether check.Decision is uncertain in a wide interval, and one more round has yet to confirm that.
 func (v *View) awaitsNarrowerInterval(check *Check, interval model.Interval) bool {
-	if !check.Decision.IsUncertain() || interval.GetWidth() <= maxUsualWidth {
+	if !check.Decision.IsUncertain() || interval.GetWidth() <= maxUsualWidth+v.ExtraDelay {
 		return false
 	}
 	check.Progress.narrowingRound = cmp.Or(check.Progress.narrowingRound, v.SentRound+1)

@@ -55,6 +55,8 @@ type ProofState struct {
 	RoundBarrierIndex uint64
 	LeaseSentAt       clock.Reading
 	Durations         lease.Durations
+	// ExtraDelay is peers.ExtraDelays.Cluster.
+	ExtraDelay time.Duration
 	// MayFreeze is true if the local timebases alone cannot be trusted to end a lease.
 	MayFreeze bool
 	// HasIndependentCallers is true if a caller timebase can be trusted to end it.
@@ -108,5 +110,6 @@ func (v *View) observeCaller(timebase *clock.CallerTimebase, stamp int64, now cl
 	timebase.Observe(stamp, now, v.SentRound, v.GetAnchorRound())
 	result := timebase.GetStamp()
 	result.IsRequired = v.MayFreeze && v.HasIndependentCallers
+	result.ExtraDelay = v.ExtraDelay
 	return result
 }

@@ -43,6 +43,8 @@ func (a *anchor) isSlowUntil(stamp time.Duration, now Reading) bool {
 type Stamp struct {
 	// IsRequired is true if the replica uses its lease only for a stamp with a recent anchor.
 	IsRequired bool
+	// ExtraDelay is that of the replica's View. The answer to a heartbeat passes both fields to the caller.
+	ExtraDelay time.Duration
 
 	value time.Duration
 	// confirmed precedes a round that is in use. candidate is newer, and waits for one.

@@ -19,3 +19,18 @@ func TestEstimateRepairsAnInheritedBaselineOfNegativeWidth(t *testing.T) {
 		t.Errorf("the baseline is %v, expected the estimate %v", tracker.baseline.interval, hull)
 	}
 }
+
+func TestProvisionalBaselineLastsWhileThreeVotersMayHaveOne(t *testing.T) {
+	for _, test := range []struct {
+		voterCount, rebootedCount int
+		expected                  bool
+	}{{5, 2, false}, {5, 3, true}, {6, 3, false}, {6, 4, true}} {
+		tracker := &Tracker{local: source{isVoter: true}}
+		for index := 1; index < test.voterCount; index++ {
+			tracker.remotes = append(tracker.remotes, source{isVoter: true, isProvisional: index < test.rebootedCount})
+		}
+		if actual := tracker.haveMostVotersRebooted(); actual != test.expected {
+			t.Errorf("haveMostVotersRebooted() = %t after %d of %d voters rebooted", actual, test.rebootedCount, test.voterCount)
+		}
+	}
+}

@@ -97,6 +97,8 @@ type Tracker struct {
 	// firstReplyAt is when the first lease reply of another node arrived, if hasReply is true.
 	hasReply     bool
 	firstReplyAt Reading
+	// ExtraDelay is how much longer a replica without a baseline waits for those of distant voters. The caller updates it.
+	ExtraDelay time.Duration
 
 	// votes is the buffer of collectVotes.
 	votes []vote

@@ -160,7 +160,7 @@ func (t *Tracker) AdoptReplacement() {
 
 // isAwaitingBaseline reports whether a voter that has not replied yet may still provide a baseline.
 func (t *Tracker) isAwaitingBaseline(now Reading) bool {
-	if t.baseline.isSet || t.hasReply && now.MaxElapsedSince(t.firstReplyAt) >= baselineTimeout {
+	if t.baseline.isSet || t.hasReply && now.MaxElapsedSince(t.firstReplyAt) >= baselineTimeout+t.ExtraDelay {
 		return false
 	}
 	return t.countVoters(func(voter *source) bool { return !voter.hasReplied }) > 0
@@ -184,7 +184,7 @@ func (t *Tracker) countVoters(matches func(*source) bool) (count int) {
 
 // inheritBaseline gives a replica without a baseline that of the other voters, so that a reboot forgets no step. Two can
 // have been frozen, so fewer than quorumSize count only if the replica has seen a step itself.
-// Otherwise they give a provisional baseline, which is discarded if quorumSize voters turn out to have rebooted.
+// Otherwise they give a provisional baseline, which is discarded if all but two voters turn out to have rebooted.
 func (t *Tracker) inheritBaseline(now Reading) {
 	if t.baseline.isSet && !t.local.isProvisional {
 		return
@@ -199,22 +199,22 @@ func (t *Tracker) inheritBaseline(now Reading) {
 		local := t.local.latest.advanceTo(now)
 		isWitnessed := local.isLive() && local.getInterval().Overlaps(t.baseline.getInterval(now))
 		t.local.isProvisional = count < quorumSize && !isWitnessed
-		if t.local.isProvisional && t.hasQuorumRebooted() {
+		if t.local.isProvisional && t.haveMostVotersRebooted() {
 			t.discardBaseline()
 		}
 	case count >= quorumSize || count > 0 && !t.isAwaitingBaseline(now) && (t.refusal.isActive || t.isCoveringStep):
 		t.narrowToVoters(hull, now)
-	case count > 0 && !t.hasDiscardedBaseline && !t.isAwaitingBaseline(now) && !t.hasQuorumRebooted():
+	case count > 0 && !t.hasDiscardedBaseline && !t.isAwaitingBaseline(now) && !t.haveMostVotersRebooted():
 		t.local.isProvisional = true
 		t.narrowToVoters(hull, now)
 	}
 }
 
-// hasQuorumRebooted reports whether quorumSize voters have lost their baselines without having seen a step, given that this
-// replica has. A voter that has seen one inherits a baseline before it sends evidence.
-func (t *Tracker) hasQuorumRebooted() bool {
-	count := t.countVoters(func(voter *source) bool { return voter.isProvisional || voter.hasEvidence && voter.lacksBaseline })
-	return count >= quorumSize || t.local.isVoter && count == quorumSize-1
+// haveMostVotersRebooted reports whether fewer than quorumSize voters can still have a baseline, because the others have lost theirs
+// without having seen a step, as this replica has. A voter that has seen one inherits a baseline before it sends evidence.
+func (t *Tracker) haveMostVotersRebooted() bool {
+	hasRebooted := func(voter *source) bool { return voter.isProvisional || voter.hasEvidence && voter.lacksBaseline }
+	return t.countVoters(func(voter *source) bool { return !hasRebooted(voter) }) < quorumSize
 }
 
 func (t *Tracker) discardBaseline() {

@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"polaris.example/grantd/internal/protocol/earlycommit"
+	"polaris.example/grantd/internal/protocol/membership"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -34,11 +35,58 @@ func (r *Raft) sendConditionalCommits() {
 			commit := &wire.ConditionalCommit{Term: term, Index: index, Hash: r.disk.GetEntryHash(index, term)}
 			r.replica.Send(other.Node, other.RaftId, &wire.Envelope{Body: &wire.Envelope_ConditionalCommit{ConditionalCommit: commit}})
 		}
+		r.sendPairCommit(log, other)
+	}
+}
+
+// findPartner returns the other voter in the site of node, or nil if there is none or the membership uses no pair commits.
+func (r *Raft) findPartner(node string) *wire.Member {
+	if !earlycommit.UsesPairCommits(r.member.Quorum) {
+		return nil
+	}
+	return membership.FindNodeMember(r.member.Membership, membership.FindPartner(r.replica.GetCluster().Nodes, node), wire.Member_VOTER)
+}
+
+func (r *Raft) sendPairCommit(log earlycommit.Log, recipient *wire.Member) {
+	partner, term := r.findPartner(recipient.Node), r.knownLeader.Term
+	if partner == nil {
+		return
+	}
+	if index := r.leader.earlyCommits.AdvancePairCommit(log, recipient.RaftId, partner.RaftId); index != 0 {
+		commit := &wire.ConditionalCommit{Term: term, Index: index, Hash: r.disk.GetEntryHash(index, term)}
+		body := &wire.Envelope_PairCommit{PairCommit: &wire.PairCommit{Commit: commit, PartnerRaftId: partner.RaftId}}
+		r.replica.Send(recipient.Node, recipient.RaftId, &wire.Envelope{Body: body})
+	}
+}
+
+// copyToPartner sends the partner the position in message, if that is an acknowledgement for a leader in another site.
+func (r *Raft) copyToPartner(message *raftpb.Message) {
+	if message.GetType() != raftpb.MsgAppResp || message.GetReject() || r.member.Self.GetRole() != wire.Member_VOTER {
+		return
+	}
+	if partner := r.findPartner(r.member.Self.Node); partner != nil && partner.RaftId != message.GetTo() &&
+		message.GetIndex() > r.appends.metadata.Commit {
+		copied := &wire.PartnerAcknowledgement{Term: message.GetTerm(), Index: message.GetIndex(), Hash: r.log.getMessageHash(message)}
+		r.replica.Send(partner.Node, partner.RaftId, &wire.Envelope{Body: &wire.Envelope_PartnerAcknowledgement{PartnerAcknowledgement: copied}})
+	}
+}
+
+// relayCommit passes commit, whose condition holds, to the check replicas that this voter relays for.
+func (r *Raft) relayCommit(commit *wire.ConditionalCommit) {
+	if !earlycommit.UsesPairCommits(r.member.Quorum) {
+		return
+	}
+	table := r.replica.GetCluster().Peers
+	for _, other := range r.member.Membership.Members {
+		if other.Role == wire.Member_LEARNER && table.GetPeer(other.Node).RelayRaftID == r.member.RaftID {
+			r.replica.Send(other.Node, other.RaftId, &wire.Envelope{Body: &wire.Envelope_ConditionalCommit{ConditionalCommit: commit}})
+		}
 	}
 }
 
 // commitEarly raises a follower's commit index as far as its conditional commits allow.
 func (r *Raft) commitEarly() {
+	r.earlyCommits.ResolvePairCommits(r.log.getEntryHash)
 	commit := r.earlyCommits.TakeCommit()
 	// A leader that has resumed from a memory image can have another entry with the same index and term.
 	if commit.GetHash() == 0 || commit.Hash != r.disk.GetEntryHash(commit.Index, commit.Term) {
@@ -49,6 +97,7 @@ func (r *Raft) commitEarly() {
 			Type: raftpb.MsgHeartbeat.Enum(), From: new(status.Lead), To: new(r.member.RaftID),
 			Term: new(commit.Term), Commit: new(commit.Index), Context: localHeartbeatContext,
 		})
+		r.relayCommit(commit)
 	}
 }
 

@@ -43,7 +43,7 @@ func (r *Raft) ObserveLeaderExit() {
 
 // isElectionTickDue slows Raft's election timer, so that it voids no vote that only waits for a slow sync.
 func (r *Raft) isElectionTickDue() bool {
-	return r.knownLeader.Term <= r.disk.GetMetadata().Term && r.replica.GetCluster().Now%election.GetTimeoutFactor(r.leaderlessTermCount) == 0
+	return r.knownLeader.Term <= r.disk.GetMetadata().Term && r.replica.GetCluster().IsRaftTickDue(r.leaderlessTermCount)
 }
 
 func (r *Raft) runElectionAction(action election.Action) {

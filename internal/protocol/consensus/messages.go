@@ -15,7 +15,7 @@ import (
 // maxProbeSize is the size above which an append to a follower with an unknown position loses its entries.
 const maxProbeSize = 16 << 10
 
-// HandleEnvelope handles a Raft message, a relayed append or a conditional commit.
+// HandleEnvelope handles a Raft message, a relayed append or a message of package earlycommit.
 func (r *Raft) HandleEnvelope(from exchange.Identity, envelope *wire.Envelope) {
 	switch body := envelope.Body.(type) {
 	case *wire.Envelope_Raft:
@@ -24,6 +24,10 @@ func (r *Raft) HandleEnvelope(from exchange.Identity, envelope *wire.Envelope) {
 		r.handleRelayedAppend(from, body.RelayedAppend, envelope.PrecedingHash)
 	case *wire.Envelope_ConditionalCommit:
 		r.earlyCommits.AddCommit(body.ConditionalCommit)
+	case *wire.Envelope_PairCommit:
+		r.earlyCommits.AddPairCommit(body.PairCommit)
+	case *wire.Envelope_PartnerAcknowledgement:
+		r.earlyCommits.ObservePartner(from.RaftID, body.PartnerAcknowledgement)
 	}
 }
 
@@ -77,6 +81,7 @@ func (r *Raft) sendRaftMessage(message *raftpb.Message) {
 		return
 	}
 	r.earlyCommits.ObserveSent(message)
+	r.copyToPartner(message)
 	if r.omitForEarlyCommit(message) {
 		return
 	}

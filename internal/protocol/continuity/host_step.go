@@ -13,7 +13,7 @@ import (
 const (
 	// maxHostStep is the part of a step that counts at once. A voter refutes the rest by having measured less.
 	maxHostStep = 3 * time.Second
-	// hostStepTimeout is how long the voters have to refute a step.
+	// hostStepTimeout is how long the voters have to refute a step, which takes up to three round trips.
 	hostStepTimeout = 1000 / clock.MillisecondsPerTick
 	// hostReturnTimeout replaces it while too few voters run to refute the step, or to restore the trust that counting it would end.
 	hostReturnTimeout = 30_000 / clock.MillisecondsPerTick
@@ -108,7 +108,7 @@ func (t *Table) evaluateHostStep() {
 	case t.isHostStepRefuted():
 		t.timer.pendingStep = 0
 	case t.tick-t.hostStepAt <= hostReturnTimeout && maxHostStep+t.timer.pendingStep > MaxGap && t.lacksRefutingVoter():
-	case t.tick-t.hostStepAt > hostStepTimeout:
+	case t.tick-t.hostStepAt > hostStepTimeout+3*t.extraDelay:
 		t.timer.countPendingStep()
 	}
 }

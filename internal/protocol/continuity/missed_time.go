@@ -1,6 +1,8 @@
 package continuity
 
 import (
+	"slices"
+
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/protocol/clock"
 )
@@ -10,7 +12,8 @@ import (
 
 const (
 	// confirmingVoterCount is how many of the other voters must agree that this node has missed time, or that it has not.
-	// Two can have wrong clocks. A write that this node acknowledged and forgot is on two, so one of those is included.
+	// Two can have wrong clocks. A write that this node acknowledged and forgot is on two of
+	// four others or on three of five, so one of those is included. See countIndependentVoters for a reduced membership.
 	confirmingVoterCount = model.MinAgreeingVoterCount
 	// aheadLifetime is how long a node that has a quorum counts a voter as ahead.
 	aheadLifetime = 1000 / clock.MillisecondsPerTick
@@ -60,7 +63,23 @@ func (t *Table) hasAnsweredSinceStep(l *link) bool {
 func (t *Table) canExplainStep() bool {
 	canConfirm := func(l *link) bool { return t.hasAnsweredSinceStep(l) && !l.latestReading.hasUnexplainedStep }
 	return t.canEvaluateStep() &&
-		(t.countVoters(canConfirm) >= confirmingVoterCount || t.countVoters(t.hasAnsweredSinceStep) > confirmingVoterCount)
+		(t.countIndependentVoters(canConfirm) >= confirmingVoterCount || t.countIndependentVoters(t.hasAnsweredSinceStep) > confirmingVoterCount)
+}
+
+// countIndependentVoters is countVoters, except that the voters outside a reduced membership count as one.
+// A write of that membership is on two of the three other members, and so again on two of the four that count.
+func (t *Table) countIndependentVoters(matches func(*link) bool) int {
+	var memberCount, removedCount int
+	for index, l := range t.voterLinks {
+		switch {
+		case !matches(l):
+		case slices.Contains(t.nonvotingNodes, t.peerNames[index]):
+			removedCount = 1
+		default:
+			memberCount++
+		}
+	}
+	return memberCount + removedCount
 }
 
 // ConfirmContinuity records an operator's statement that no machine had resumed from a memory image by the time of sentRound.

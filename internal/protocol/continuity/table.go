@@ -54,6 +54,10 @@ type Table struct {
 	links      map[string]*link
 	peerNames  []string
 	voterLinks []*link
+	// nonvotingNodes lack a vote in the applied membership.
+	nonvotingNodes []string
+	// extraDelay is by how much a round trip to the farthest voter exceeds what the timeouts allow for.
+	extraDelay clock.Ticks
 
 	confirmedRound uint64
 	isRolledBack   bool
@@ -95,6 +99,12 @@ func (t *Table) SetNodes(nodes []*pb.Node) {
 	}
 	t.links, t.peerNames = links, slices.Concat(voterNames, otherNames)
 }
+
+// SetNonvotingNodes sets the names of the nodes that lack a vote in the applied membership.
+func (t *Table) SetNonvotingNodes(names []string) { t.nonvotingNodes = names }
+
+// SetExtraDelay gives distant voters that much longer for each round trip that refutes a step of the host clock.
+func (t *Table) SetExtraDelay(delay clock.Ticks) { t.extraDelay = delay }
 
 func (t *Table) newLink(node string, minEpoch uint64) *link {
 	l := &link{record: record{NodeHash: xxhash.Sum64String(node)}}

@@ -5,7 +5,11 @@
 // what the leader will conclude from its acknowledgement. A lost message costs only time, because Raft's
 // next append or heartbeat carries the commit index.
 //
-// spec/earlycommit.pml is a model of this package, and journal/decisions/early-commit.md has the measurements.
+// With quorums of four, the leader's site and one follower are too few. The leader then sends a pair commit, which
+// also needs the follower's partner: the other voter of its site. Partners copy their acknowledgements to each other.
+//
+// spec/earlycommit.pml and spec/paircommit.pml are models of this package.
+// journal/decisions/early-commit.md has the measurements.
 package earlycommit
 
 import (
@@ -26,6 +30,8 @@ type Leader struct {
 	requiredIndex uint64
 	// sentIndexes holds the highest conditional commit, and omittedIndexes the commit index of the latest omitted append.
 	sentIndexes, omittedIndexes membership.Values
+	// pairIndexes holds the highest pair commit.
+	pairIndexes membership.Values
 }
 
 // ObserveAppended records entries that Raft has added to the log.
@@ -51,13 +57,7 @@ type Log struct {
 
 // AdvanceCommit returns the index of a new conditional commit for the voter with raftID, or 0.
 func (l *Leader) AdvanceCommit(log Log, raftID uint64) uint64 {
-	if log.AppliedIndex < cmp.Or(l.requiredIndex, math.MaxUint64) {
-		return 0
-	}
-	syncedIndex := log.SyncedIndexes[raftID]
-	log.SyncedIndexes[raftID] = math.MaxUint64
-	index := min(log.getQuorumIndex(raftID), log.OwnSyncedIndex)
-	log.SyncedIndexes[raftID] = syncedIndex
+	index := l.predictCommit(log, raftID)
 	if index <= max(log.CommitIndex, l.sentIndexes[raftID]) {
 		return 0
 	}
@@ -68,13 +68,46 @@ func (l *Leader) AdvanceCommit(log Log, raftID uint64) uint64 {
 	return index
 }
 
-// getQuorumIndex assumes no endorsement by raftID, which can withdraw it before it syncs the entry.
-func (log Log) getQuorumIndex(raftID uint64) uint64 {
+// AdvancePairCommit returns the index of a new pair commit for the voter with raftID, or 0. It must follow AdvanceCommit.
+// A pair commit replaces no other message, so a silent partner delays nothing.
+func (l *Leader) AdvancePairCommit(log Log, raftID, partnerRaftID uint64) uint64 {
+	index := l.predictCommit(log, raftID, partnerRaftID)
+	if index <= max(log.CommitIndex, l.sentIndexes[raftID], l.pairIndexes[raftID]) {
+		return 0
+	}
+	if l.pairIndexes == nil {
+		l.pairIndexes = membership.Values{}
+	}
+	l.pairIndexes[raftID] = index
+	return index
+}
+
+// UsesPairCommits reports whether the two voters of the leader's site and one follower are fewer than a quorum.
+// That takes six voters, and so format 5: no node of version 0.4.0 gets a pair commit.
+func UsesPairCommits(quorum membership.Quorum) bool { return !quorum.GetFaultModel().IsQuorum(3) }
+
+// predictCommit returns the index that the leader would commit if the voters with raftIDs acknowledged its whole log.
+func (l *Leader) predictCommit(log Log, raftIDs ...uint64) uint64 {
+	if log.AppliedIndex < cmp.Or(l.requiredIndex, math.MaxUint64) || log.OwnSyncedIndex <= log.CommitIndex {
+		return 0
+	}
+	return min(log.getQuorumIndex(raftIDs), log.OwnSyncedIndex)
+}
+
+// getQuorumIndex assumes no endorsement by raftIDs, which can withdraw theirs before they sync the entry.
+func (log Log) getQuorumIndex(raftIDs []uint64) uint64 {
+	if len(raftIDs) == 0 {
+		return log.Quorum.GetEndorsedValue(log.SyncedIndexes, log.Endorsements)
+	}
+	raftID := raftIDs[0]
+	syncedIndex := log.SyncedIndexes[raftID]
+	log.SyncedIndexes[raftID] = math.MaxUint64
+	defer func() { log.SyncedIndexes[raftID] = syncedIndex }()
 	if previous, found := log.Endorsements[raftID]; found || log.HasSyncLeases {
 		log.Endorsements[raftID] = membership.Endorsement{IsRequired: previous.IsRequired || log.HasSyncLeases}
 		defer func() { log.Endorsements[raftID] = previous }()
 	}
-	return log.Quorum.GetEndorsedValue(log.SyncedIndexes, log.Endorsements)
+	return log.getQuorumIndex(raftIDs[1:])
 }
 
 // OmitMessage reports whether message only announces a commit index that its recipient derives itself.
@@ -96,6 +129,7 @@ const maxPendingCount = 64
 type Follower struct {
 	pending                 []*wire.ConditionalCommit
 	syncedTerm, syncedIndex uint64
+	pair                    pair
 }
 
 // AddCommit records a leader's conditional commit.

@@ -14,7 +14,7 @@ import (
 const linkTimeout = 1000 / clock.MillisecondsPerTick
 
 // A connected majority is a majority of voters that all have links with each other. Its members must
-// serve, so the leader needs a link with each. Among five voters, one always has links with the members
+// serve, so the leader needs a link with each. Among four to six voters, one always has links with the members
 // of all connected majorities, and it has the lowest leader cost. See journal/decisions/partial-partitions.md.
 const (
 	// connectivityUnit is the step of the part of a leader cost that counts links. It outweighs any round trip.
@@ -68,7 +68,7 @@ func (c Cluster) splitOtherVoters(timeout clock.Ticks) (linked, unlinked []strin
 	linked = make([]string, 0, model.DefaultVoterCount)
 	for _, node := range c.Nodes {
 		switch {
-		case !node.Voter || node.Name == c.Self:
+		case !c.hasVote(node) || node.Name == c.Self:
 		case peers.IsRecent(c.Peers.GetPeer(node.Name).RepliedAt, c.Now, timeout):
 			linked = append(linked, node.Name)
 		default:
@@ -83,8 +83,9 @@ func getRequiredPeerCount(linked, unlinked []string) int {
 	return model.FaultModel{VoterCount: 1 + len(linked) + len(unlinked)}.GetQuorumSize() - 1
 }
 
-// ListUnlinkedVoters returns the names of the voters that have not recently answered a round.
+// ListUnlinkedVoters returns the names of the voters that have not recently answered a round, with or without a vote.
 func (c Cluster) ListUnlinkedVoters() []string {
+	c.NonvotingNodes = nil
 	_, unlinked := c.splitOtherVoters(linkTimeout)
 	return unlinked
 }

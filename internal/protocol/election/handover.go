@@ -81,8 +81,8 @@ func (h *Handover) SelectSuccessor(cluster Cluster, leader LeaderState) (success
 	if successor == nil || cost+placementMargin >= ownCost {
 		h.wellPlacedAt = cluster.Now
 	}
-	isStalled := h.releasedIndex != 0 && cluster.Now-h.releasedAt >= stallTimeout
-	cause = h.getCause(cluster.Now, leader, isStalled || compareConnectivity(cost, ownCost) < 0, hasSuccessorWithClock)
+	isStalled := h.releasedIndex != 0 && cluster.Now-h.releasedAt >= stallTimeout+2*cluster.ExtraDelay
+	cause = h.getCause(cluster, leader, isStalled || compareConnectivity(cost, ownCost) < 0, hasSuccessorWithClock)
 	if cause == "" || successor == nil {
 		return nil, ""
 	}
@@ -93,12 +93,12 @@ func (h *Handover) SelectSuccessor(cluster Cluster, leader LeaderState) (success
 }
 
 // getCause returns "" if the leader should keep leading.
-func (h *Handover) getCause(now clock.Ticks, leader LeaderState, isUrgent, hasSuccessorWithClock bool) string {
-	delay := placementDelay
+func (h *Handover) getCause(cluster Cluster, leader LeaderState, isUrgent, hasSuccessorWithClock bool) string {
+	now, delay := cluster.Now, placementDelay
 	if h.totalAttemptCount == 1 {
 		delay = firstRetryDelay
 	} else if h.totalAttemptCount == 0 && isUrgent {
-		delay = urgentDelay
+		delay = urgentDelay + 2*cluster.ExtraDelay
 	}
 	switch {
 	case leader.IsStopping:

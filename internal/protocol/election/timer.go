@@ -46,6 +46,24 @@ type Cluster struct {
 	Self  string
 	Nodes []*pb.Node
 	Peers peers.Table
+	// NonvotingNodes has the names of those that lack a vote in the applied membership.
+	NonvotingNodes []string
+	// ExtraDelay is peers.ExtraDelays.Cluster.
+	ExtraDelay clock.Ticks
+}
+
+func (c Cluster) hasVote(node *pb.Node) bool {
+	return node.Voter && !slices.Contains(c.NonvotingNodes, node.Name)
+}
+
+// getCampaignSpacing allows for the round trips of a pre-vote and a vote.
+func (c Cluster) getCampaignSpacing() clock.Ticks { return campaignSpacing + 2*c.ExtraDelay }
+
+// IsRaftTickDue reports whether a voter that does not lead advances Raft's timer at Now. It omits as many
+// ticks as the ordered campaigns take longer at this distance. termCount is that of GetTimeoutFactor.
+func (c Cluster) IsRaftTickDue(termCount int) bool {
+	timeout := (RaftTimeout + 2*(c.getCampaignSpacing()-campaignSpacing)) * GetTimeoutFactor(termCount)
+	return c.Now*RaftTimeout%timeout < RaftTimeout
 }
 
 // Leader is a follower's knowledge of its leader. RaftID is raft.None without one.
@@ -80,13 +98,13 @@ type Timer struct {
 func (t *Timer) Tick(cluster Cluster, leader Leader, leaderNode string) Action {
 	switch {
 	case leader.RaftID != raft.None && cluster.Now-leader.HeardAt >= LeaderTimeout:
-		t.campaignAt, t.term = cluster.Now+campaignDelay+cluster.getCampaignRank(leaderNode)*campaignSpacing, leader.Term
+		t.campaignAt, t.term = cluster.Now+campaignDelay+cluster.getCampaignRank(leaderNode)*cluster.getCampaignSpacing(), leader.Term
 		return ForgetLeader
 	case leader.RaftID == raft.None && t.campaignAt == cluster.Now && leader.Term <= t.term:
 		return Campaign
 	case leader.RaftID == raft.None && leader.Term > t.term && !leader.HasVoted && t.campaignAt != 0:
 		// A voter that followed the old leader longest has the lowest term, which fails its campaign, and a log that no other can beat.
-		t.campaignAt, t.term = max(t.campaignAt, cluster.Now+campaignSpacing), leader.Term
+		t.campaignAt, t.term = max(t.campaignAt, cluster.Now+cluster.getCampaignSpacing()), leader.Term
 		return NoAction
 	default:
 		return NoAction
@@ -100,7 +118,7 @@ func (t *Timer) ObserveLeaderExit(cluster Cluster, leader Leader, leaderNode str
 		return TakeOver
 	}
 	// A takeover raises the term even if it fails.
-	t.campaignAt, t.term = cluster.Now+rank*campaignSpacing, leader.Term+1
+	t.campaignAt, t.term = cluster.Now+rank*cluster.getCampaignSpacing(), leader.Term+1
 	return ForgetLeader
 }
 
@@ -125,7 +143,7 @@ func (c Cluster) getCampaignRank(leaderNode string) clock.Ticks {
 		if node.Name == c.Self {
 			break
 		}
-		if c.Now-c.Peers.GetPeer(node.Name).HeardAt <= liveTimeout {
+		if c.hasVote(node) && c.Now-c.Peers.GetPeer(node.Name).HeardAt <= liveTimeout {
 			rank++
 		}
 	}

@@ -39,10 +39,9 @@ type Effects interface {
 
 // Config is what an Exchange starts from.
 type Config struct {
-	Self      Identity
-	Durations lease.Durations
-	Holder    *lease.Holder
-	Grantor   *lease.Grantor
+	Self    Identity
+	Holder  *lease.Holder
+	Grantor *lease.Grantor
 	// Peers is shared with the caller. The Exchange records each node's progress in it.
 	Peers   peers.Table
 	Effects Effects
@@ -77,11 +76,11 @@ type Local struct {
 
 // Exchange is not safe for concurrent use. Each parameter now is a reading of the lease clock, unless it is a clock.Reading.
 type Exchange struct {
-	self      Identity
-	durations lease.Durations
-	peers     peers.Table
-	effects   Effects
-	applied   Applied
+	self    Identity
+	peers   peers.Table
+	effects Effects
+	applied Applied
+	delays  peers.ExtraDelays
 
 	holder      *lease.Holder
 	grantor     *lease.Grantor
@@ -99,6 +98,9 @@ type Exchange struct {
 	// Each is at most the applied index, and acknowledgedIndex <= releasedIndex.
 	reportedIndex, clearedIndex, releasedIndex, acknowledgedIndex uint64
 
+	// announcedIndex is the highest released index in the progress of a peer.
+	announcedIndex uint64
+
 	promise lease.Promise
 	// isHoldingReport is true while reportedIndex is held back.
 	isHoldingReport bool
@@ -108,15 +110,15 @@ type Exchange struct {
 
 	// sentProgress is the latest progress message to the voters, and relayedIndex the released index
 	// in that to check replicas. The times are on the lease clock.
-	sentProgress      *wire.Progress
-	relayedIndex      uint64
-	sentAt, relayedAt time.Duration
+	sentProgress                 *wire.Progress
+	relayedIndex                 uint64
+	sentAt, relayedAt, flushedAt time.Duration
 }
 
 // New returns an Exchange. SetApplied must be its first call.
 func New(config Config) *Exchange {
 	return &Exchange{
-		self: config.Self, durations: config.Durations, peers: config.Peers, effects: config.Effects,
+		self: config.Self, peers: config.Peers, effects: config.Effects,
 		holder: config.Holder, grantor: config.Grantor, release: lease.NewRelease(),
 	}
 }
@@ -129,11 +131,18 @@ func (e *Exchange) SetApplied(now time.Duration, applied Applied) {
 	e.reporter.ScheduleReport(applied.Index, now+e.timing.reportDelay)
 }
 
+// SetExtraDelays adapts the timeouts to the distances in the cluster.
+func (e *Exchange) SetExtraDelays(delays peers.ExtraDelays) {
+	e.delays = delays
+	e.grantor.SetExtraDelay(delays.Cluster.ToDuration())
+}
+
 // ObserveTruncation records that the log now ends at lastIndex.
 func (e *Exchange) ObserveTruncation(lastIndex uint64) { e.grantor.ObserveTruncation(lastIndex) }
 
 // Flush recomputes the indexes, and sends the progress messages that are due. It reports whether the confirmed round rose.
 func (e *Exchange) Flush(now time.Duration, local Local) (hasConfirmedRound bool) {
+	e.flushedAt = now
 	e.advanceReport(now, local.ReportLimit)
 	e.advanceRelease(now, local.Endorsement)
 	e.advanceAcknowledged(now, local.HasPendingWrites)
@@ -144,7 +153,7 @@ func (e *Exchange) Flush(now time.Duration, local Local) (hasConfirmedRound bool
 
 // HasQuorum reports whether a majority has recently confirmed a round.
 func (e *Exchange) HasQuorum(tick clock.Ticks) bool {
-	return peers.IsRecent(e.confirmedAt, tick, quorumTimeout)
+	return peers.IsRecent(e.confirmedAt, tick, quorumTimeout+e.delays.Own.ToTicks())
 }
 
 // GetConfirmedRound returns the latest round that a majority has answered, as of the last Flush.
@@ -156,8 +165,9 @@ func (e *Exchange) GetProvenRound() (round, barrierIndex uint64) {
 }
 
 // GetLease returns the latest round in which a majority granted a lease, or 0.
-func (e *Exchange) GetLease() (round uint64, sentAt clock.Reading) {
-	return e.holder.GetLease(e.applied.Quorum)
+func (e *Exchange) GetLease() (round uint64, sentAt clock.Reading, durations lease.Durations) {
+	round, sentAt = e.holder.GetLease(e.applied.Quorum)
+	return round, sentAt, e.holder.GetDurations(e.applied.Quorum, round)
 }
 
 // IsHonoring reports whether this voter honors a lease of node.

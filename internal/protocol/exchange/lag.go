@@ -61,5 +61,5 @@ func (e *Exchange) GetDueIndex() uint64 { return e.lag.dueIndex }
 
 // IsRoundOverdue reports whether no round was confirmed for maxRoundSilence.
 func (e *Exchange) IsRoundOverdue(tick clock.Ticks) bool {
-	return tick-e.confirmedAt >= maxRoundSilence
+	return tick-e.confirmedAt >= maxRoundSilence+e.delays.Own.ToTicks()
 }

@@ -19,11 +19,11 @@ const (
 	minAppliedInterval = 24 * time.Millisecond
 )
 
-func (e *Exchange) getProgress() *wire.Progress {
+func (e *Exchange) getProgress(now time.Duration) *wire.Progress {
 	return &wire.Progress{
 		ReportedIndex: e.reportedIndex, AppliedIndex: e.applied.Index, ClearedIndex: e.clearedIndex, ReleasedIndex: e.releasedIndex,
 		PromisedIndex: e.promise.Index, HonoredIncarnations: e.promise.Incarnations, AppliedHash: e.applied.Hash,
-		OutcomeHash:       e.applied.OutcomeHash,
+		OutcomeHash: e.applied.OutcomeHash, PropagationNanos: int64(e.propagation.GetRemainingDelay(now, e.releasedIndex)),
 		MaxRoundTripNanos: int64(e.timing.maxRoundTrip), Holding: e.isHoldingReport, SubleaseDelayNanos: int64(e.timing.subleaseDelay),
 	}
 }
@@ -38,6 +38,7 @@ func (e *Exchange) HandleProgress(now time.Duration, from Identity, progress *wi
 	e.observeReport(now, from.HolderID, progress.GetReportedIndex(), progress.GetHolding(), peer)
 	promise := lease.Promise{Index: progress.GetPromisedIndex(), Incarnations: progress.GetHonoredIncarnations(), Endorsement: from.Release}
 	e.release.ObserveGrantor(from.RaftID, promise, progress.GetClearedIndex())
+	e.observeAnnouncement(now, progress, peer)
 	e.release.ObserveReleased(progress.GetReleasedIndex())
 	for _, holder := range progress.GetForwarded() {
 		e.observeReport(now, lease.HolderID{Node: holder.Node, Incarnation: holder.Incarnation}, holder.ReportedIndex, false, peer)
@@ -91,7 +92,7 @@ func (e *Exchange) reportToVoters(now time.Duration, local Local) {
 	if !e.isProgressDue(now, local) {
 		return
 	}
-	progress, relayRaftID := e.getProgress(), local.RelayRaftID
+	progress, relayRaftID := e.getProgress(now), local.RelayRaftID
 	progress.ForwardingRequested, progress.Forwarded = relayRaftID != 0, e.relayed.TakeForwarded()
 	e.sentProgress, e.sentAt = progress, now
 	e.sendProgress(progress, func(member *wire.Member) bool {
@@ -107,7 +108,7 @@ func (e *Exchange) reportToCheckReplicas(now time.Duration, nodeCount int) {
 		return
 	}
 	e.relayedIndex, e.relayedAt = e.releasedIndex, now
-	e.sendProgress(e.getProgress(), func(member *wire.Member) bool {
+	e.sendProgress(e.getProgress(now), func(member *wire.Member) bool {
 		relayRaftID := e.peers.GetPeer(member.Node).RelayRaftID
 		return member.Role == wire.Member_LEARNER && (relayRaftID == 0 || relayRaftID == e.self.RaftID)
 	})

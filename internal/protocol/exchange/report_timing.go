@@ -1,14 +1,14 @@
 package exchange
 
 import (
-	"slices"
 	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
-	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/protocol/clock"
 	"polaris.example/grantd/internal/protocol/lease"
+	"polaris.example/grantd/internal/protocol/membership"
 	"polaris.example/grantd/internal/protocol/peers"
+	"polaris.example/grantd/internal/protocol/relay"
 	"polaris.example/grantd/internal/protocol/sublease"
 	"polaris.example/grantd/internal/wire"
 )
@@ -27,21 +27,27 @@ const (
 
 // reportTiming is recomputed at each tick. The zero value delays nothing.
 type reportTiming struct {
-	isEnabled bool
+	isEnabled, isCheckReplica bool
 	// isBulkLoad is the leader's statement that the time of an apply cannot be predicted. See journal/decisions/bulk-pacing.md.
 	isBulkLoad bool
 	// reportDelay is the time from applying an entry to reporting it.
 	reportDelay time.Duration
 	// subleaseDelay is the part of it that this replica's own subleases require.
 	subleaseDelay time.Duration
+	// relayDelay is how much later than a voter a check replica may learn of a release. It is 0 without any.
+	relayDelay time.Duration
 	// maxRoundTrip is that to the farthest live voter.
 	maxRoundTrip time.Duration
 	// commit is what this replica advertises. It may be nil.
 	commit *wire.CommitTiming
 }
 
-func getOneWayDelay(roundTrip time.Duration) time.Duration {
-	return min(max(roundTrip/2, 0), maxTimedDelay)
+func (e *Exchange) getOneWayDelay(roundTrip time.Duration) time.Duration {
+	return min(max(roundTrip/2, 0), e.getMaxTimedDelay())
+}
+
+func (e *Exchange) getMaxTimedDelay() time.Duration {
+	return maxTimedDelay + e.delays.Cluster.ToDuration()/2
 }
 
 // Topology is what the timing of reports depends on, besides the round trips.
@@ -64,28 +70,31 @@ func (e *Exchange) DisableTiming() {
 
 // UpdateTiming recomputes the delay of reports.
 func (e *Exchange) UpdateTiming(tick clock.Ticks, topology Topology) {
-	e.timing = reportTiming{}
+	e.timing = reportTiming{isCheckReplica: topology.IsCheckReplica}
 	// slack is how long every other voter waits for its farthest holder after this one's report has arrived.
-	slack, subleaseDelay := maxTimedDelay, time.Duration(0)
+	slack, subleaseDelay := e.getMaxTimedDelay(), time.Duration(0)
 	var roundTrips []time.Duration
 	for _, node := range topology.Nodes {
 		peer := e.peers.GetPeer(node.Name)
 		if peer.IsReachable(tick) {
 			subleaseDelay = max(subleaseDelay, peer.SubleaseDelay)
 		}
+		if !node.Voter {
+			e.timing.relayDelay = max(minProgressInterval, relay.GetProgressInterval(len(topology.Nodes)))
+		}
 		if peers.IsRecent(peer.RepliedAt, tick, quorumTimeout) {
 			e.timing.maxRoundTrip = max(e.timing.maxRoundTrip, peer.RoundTrip)
 			roundTrips = append(roundTrips, peer.RoundTrip)
-			slack = min(slack, getOneWayDelay(peer.MaxRoundTrip-peer.RoundTrip))
+			slack = min(slack, e.getOneWayDelay(peer.MaxRoundTrip-peer.RoundTrip))
 		}
 	}
-	e.timing.commit = e.predictCommitTiming(topology, roundTrips, slack)
+	e.timing.commit = e.predictCommitTiming(tick, topology, roundTrips, slack)
 	e.timing.isBulkLoad = e.timing.commit.GetBulkLoad()
-	lead := getReportLead(e.timing.commit, 0, e.timing.maxRoundTrip, false)
+	lead := e.getReportLead(e.timing.commit, 0, e.timing.maxRoundTrip, leaderCommit)
 	if topology.Leader != e.self.Node {
 		leader := e.peers.GetPeer(topology.Leader)
 		e.timing.isBulkLoad = leader.CommitTiming.GetBulkLoad()
-		lead = getReportLead(leader.CommitTiming, leader.RoundTrip, leader.MaxRoundTrip, !topology.IsCheckReplica)
+		lead = e.getReportLead(leader.CommitTiming, leader.RoundTrip, leader.MaxRoundTrip, e.predictCommitKind(tick, topology))
 	}
 	if topology.IsCheckReplica {
 		// Its report waits at the relay.
@@ -97,56 +106,38 @@ func (e *Exchange) UpdateTiming(tick clock.Ticks, topology Topology) {
 	e.timing.isEnabled, e.timing.reportDelay = true, max(0, lead+slack/2+max(subleaseDelay, e.timing.subleaseDelay))
 }
 
-// predictCommitTiming returns the timing of a write under this replica as the leader, or nil with too few roundTrips.
-func (e *Exchange) predictCommitTiming(topology Topology, roundTrips []time.Duration, slack time.Duration) *wire.CommitTiming {
-	slices.Sort(roundTrips)
-	if topology.HasSyncLeases && len(roundTrips) > 0 {
-		roundTrips = roundTrips[1:]
-	}
-	requiredPeerCount := model.NewFaultModel(topology.Nodes).GetQuorumSize() - 1
-	if len(roundTrips) < requiredPeerCount {
-		return nil
-	}
-	// A conditional commit leaves once the quorum lacks only one voter.
-	conditionalCommitAt, commitAt := roundTrips[requiredPeerCount-2], roundTrips[requiredPeerCount-1]
-	// The leader's site applies last, but its report may use the slack.
-	reportAt := max(conditionalCommitAt+e.timing.maxRoundTrip/2, commitAt-slack/2)
-	if slices.ContainsFunc(topology.Nodes, func(node *pb.Node) bool { return !node.Voter }) {
-		// A check replica completes no majority, so it waits for the leader's commit.
-		reportAt = commitAt + e.timing.maxRoundTrip/2
-	}
-	return &wire.CommitTiming{
-		ConditionalCommitNanos: int64(conditionalCommitAt), CommitNanos: int64(commitAt), ReportNanos: int64(reportAt),
-		BulkLoad: topology.IsSequencingBulkLoad,
-	}
-}
-
-// getReportLead returns the time from a replica's apply of an entry to the reports of the holders that are
-// farthest from each other. timing and maxRoundTrip are the leader's, and roundTrip is the replica's to the leader.
-func getReportLead(timing *wire.CommitTiming, roundTrip, maxRoundTrip time.Duration, isVotingFollower bool) time.Duration {
-	if timing == nil {
-		// An entry is applied when the leader's commit message arrives, and last at the voter farthest from the leader.
-		return getOneWayDelay(maxRoundTrip - roundTrip)
-	}
-	sentAt, conditionalCommitAt := time.Duration(timing.CommitNanos), time.Duration(timing.ConditionalCommitNanos)
-	if isNearest := 2*roundTrip < sentAt+conditionalCommitAt; isVotingFollower && !isNearest {
-		sentAt = conditionalCommitAt
-	}
-	return min(time.Duration(timing.ReportNanos)-sentAt-roundTrip/2, maxTimedDelay)
-}
-
 // observeReport records the report of a holder that this replica reaches as peer, or of its own with a zero round trip.
 func (e *Exchange) observeReport(now time.Duration, holder lease.HolderID, index uint64, holding bool, peer *peers.Peer) {
 	e.grantor.ObserveReport(holder, index, holding)
-	if firstIndex := e.release.ObserveReport(holder.Incarnation, index); firstIndex != 0 && e.timing.isEnabled {
-		e.propagation.ObserveReport(firstIndex, now+getOneWayDelay(peer.MaxRoundTrip-peer.RoundTrip)+arrivalMargin)
+	if firstIndex := e.release.ObserveReport(holder.Incarnation, index); firstIndex != 0 && e.timing.isEnabled && !e.timing.isCheckReplica {
+		delay := e.getOneWayDelay(peer.MaxRoundTrip - e.estimateRoundTrip(peer))
+		e.propagation.ObserveReport(firstIndex, now+delay+arrivalMargin+e.timing.relayDelay)
 	}
+}
+
+// estimateRoundTrip takes the round trip to a check replica, which answers no round, for that to its relay.
+func (e *Exchange) estimateRoundTrip(peer *peers.Peer) time.Duration {
+	if peer.RelayRaftID != 0 {
+		if voter := membership.FindMember(e.applied.Membership, peer.RelayRaftID); voter != nil {
+			return e.peers.GetPeer(voter.Node).RoundTrip
+		}
+	}
+	return peer.RoundTrip
+}
+
+// observeAnnouncement gives a check replica a voter's prediction. It gets the reports too late to make its own.
+func (e *Exchange) observeAnnouncement(now time.Duration, progress *wire.Progress, peer *peers.Peer) {
+	if progress.GetReleasedIndex() > e.announcedIndex && e.timing.isCheckReplica {
+		delay := e.getOneWayDelay(2*time.Duration(progress.PropagationNanos) - peer.RoundTrip)
+		e.propagation.ObserveReport(e.announcedIndex+1, now+delay)
+	}
+	e.announcedIndex = max(e.announcedIndex, progress.GetReleasedIndex())
 }
 
 // advanceReport is the only place that raises reportedIndex. While an honored holder is silent
 // nothing can be released, so a further report would only make more checks wait for its lease to end.
 func (e *Exchange) advanceReport(now time.Duration, reportLimit uint64) {
-	overdueIndex := e.reporter.FindOverdueIndex(e.releasedIndex, now-getOneWayDelay(e.timing.maxRoundTrip)-silenceMargin)
+	overdueIndex := e.reporter.FindOverdueIndex(e.releasedIndex, now-e.getOneWayDelay(e.timing.maxRoundTrip)-silenceMargin)
 	e.isHoldingReport = overdueIndex != 0 && e.timing.isEnabled && !e.timing.isBulkLoad && e.grantor.IsReportMissing(overdueIndex)
 	if !e.isHoldingReport {
 		if e.timing.isBulkLoad {
@@ -165,7 +156,9 @@ func (e *Exchange) advanceReport(now time.Duration, reportLimit uint64) {
 // advanceAcknowledged follows releasedIndex once the other voters are predicted to know of it.
 func (e *Exchange) advanceAcknowledged(now time.Duration, hasPendingWrites bool) {
 	index, nextAt := e.propagation.GetKnownIndex(now, e.releasedIndex)
-	e.acknowledgedIndex = index
+	if e.acknowledgedIndex = index; e.timing.isCheckReplica {
+		e.acknowledgedIndex = min(index, e.announcedIndex)
+	}
 	if index < e.releasedIndex && hasPendingWrites {
 		e.effects.RequestWakeup(now, nextAt)
 	}

@@ -7,17 +7,25 @@ import (
 	"polaris.example/grantd/internal/protocol/clock"
 	"polaris.example/grantd/internal/protocol/lease"
 	"polaris.example/grantd/internal/protocol/membership"
+	"polaris.example/grantd/internal/protocol/peers"
 	"polaris.example/grantd/internal/protocol/sublease"
 	"polaris.example/grantd/internal/wire"
 )
 
 // SendRound adds the round ID, the durations and the progress to request, sends it, and returns the round.
 // recipients has the Raft IDs of the voters that get it, or is nil for all voters.
-func (e *Exchange) SendRound(now clock.Reading, nonce uint64, recipients membership.Values, request *wire.LeaseRequest) (round uint64) {
-	round, request.Round = e.holder.StartRound(now, nonce)
+func (e *Exchange) SendRound(
+	now clock.Reading,
+	nonce uint64,
+	durations lease.Durations,
+	recipients membership.Values,
+	request *wire.LeaseRequest,
+) (round uint64) {
+	round, request.Round = e.holder.StartRound(now, nonce, durations)
 	request.ExitGraceNanos = int64(sublease.MaxDuration)
-	request.HonoredNanos = int64(e.durations.Honored)
-	request.Progress = e.getProgress()
+	request.HonoredNanos = int64(durations.Honored)
+	request.ExtraDelayNanos = int64(e.delays.Own)
+	request.Progress = e.getProgress(e.flushedAt)
 	request.QuorumRoundTripNanos = int64(e.roundPlan.quorumRoundTrip)
 	request.CommitTiming = e.timing.commit
 	body := &wire.Envelope_LeaseRequest{LeaseRequest: request}
@@ -39,7 +47,12 @@ func (e *Exchange) HandleRequest(now time.Duration, from Identity, request *wire
 		Round: request.Round, ReportedIndex: request.Progress.GetReportedIndex(), AppliedIndex: request.Progress.GetAppliedIndex(),
 		ExitGrace: time.Duration(request.ExitGraceNanos), IsBulkLoad: e.timing.isBulkLoad,
 	}
-	if request.LeaseRequested && membership.FindMember(e.applied.Membership, from.RaftID) != nil {
+	holder := membership.FindMember(e.applied.Membership, from.RaftID)
+	var commitTiming *wire.CommitTiming
+	if holder.GetRole() == wire.Member_LEARNER && e.timing.commit.GetPairCommitNanos() != 0 {
+		commitTiming = e.timing.commit
+	}
+	if request.LeaseRequested && holder != nil {
 		decoded.HonoredDuration = time.Duration(request.HonoredNanos)
 	}
 	reply := e.grantor.HandleRequest(now, from.HolderID, decoded)
@@ -53,7 +66,9 @@ func (e *Exchange) HandleRequest(now time.Duration, from Identity, request *wire
 		BarrierIndex:      reply.BarrierIndex,
 		RoundBarrierIndex: e.grantor.GetBarrier(e.self.HolderID),
 		Granted:           reply.Granted,
-		Progress:          e.getProgress(),
+		ExtraDelayNanos:   int64(e.delays.Own),
+		CommitTiming:      commitTiming,
+		Progress:          e.getProgress(now),
 	}
 }
 
@@ -63,6 +78,11 @@ func (e *Exchange) HandleReply(now time.Duration, from Identity, reply *wire.Lea
 	round, sentAt = e.holder.FindRound(reply.Round)
 	if round == 0 || reply.HolderIncarnation != e.self.Incarnation {
 		return 0, clock.Reading{}
+	}
+	peer := e.peers.GetPeer(from.Node)
+	peer.ExtraDelay = peers.NewExtraDelay(time.Duration(reply.ExtraDelayNanos))
+	if !e.applied.IsGrantor {
+		peer.CommitTiming = reply.CommitTiming
 	}
 	e.holder.ObserveReply(from.RaftID, lease.Reply{
 		Round: round, BarrierIndex: reply.BarrierIndex, Granted: reply.Granted, Endorsement: from.Read,

@@ -123,7 +123,8 @@ func (g *Grantor) grantLease(now time.Duration, holder HolderID, request Request
 		g.updateIncarnations()
 	}
 	lease.round = max(lease.round, request.Round)
-	lease.expiresAt = g.timebases.GetDeadline(now, request.HonoredDuration)
+	// The holder may still use a longer lease from another round.
+	lease.expiresAt = max(lease.expiresAt, g.timebases.GetDeadline(now, request.HonoredDuration))
 	lease.exitGrace = max(lease.exitGrace, request.ExitGrace)
 	lease.lagging = false
 	return true
@@ -215,6 +216,9 @@ func (g *Grantor) SetApplied(now time.Duration, index uint64) {
 	g.appliedIndex = index
 	g.lag.recordProgress(now, index)
 }
+
+// SetExtraDelay lets holders trail the log by that much more.
+func (g *Grantor) SetExtraDelay(delay time.Duration) { g.lag.extraDelay = delay }
 
 // ObserveTruncation records that the log now ends at or before lastIndex.
 // Truncated entries were never committed, so no incarnation cleared them.

@@ -35,11 +35,11 @@ type nodeHealth struct {
 
 // getMaxLagDuration lets a holder that stops applying delay writes for as long as a silent one.
 // In a bulk load, peaks of lag are normal and prolong no racing check, so every holder gets the most.
-func (r Request) getMaxLagDuration() time.Duration {
+func (r Request) getMaxLagDuration(meter *lagMeter) time.Duration {
 	if r.IsBulkLoad {
-		return MaxHonoredDuration - maxLag
+		return MaxHonoredDuration - meter.getMaxLag()
 	}
-	return max(r.HonoredDuration-maxLag, 0)
+	return max(r.HonoredDuration-meter.getMaxLag(), 0)
 }
 
 // observeRequest reports whether the node has lagged for too long to keep a lease.
@@ -47,7 +47,7 @@ func (h *nodeHealth) observeRequest(now time.Duration, meter *lagMeter, request 
 	elapsed := meter.progress - h.requestProgress
 	h.requestProgress = meter.progress
 	if meter.isLagging(request.AppliedIndex) {
-		maxLagDuration := request.getMaxLagDuration()
+		maxLagDuration := request.getMaxLagDuration(meter)
 		h.lagDuration = min(h.lagDuration+min(elapsed, maxProgressStep), maxLagDuration)
 		hasLaggedTooLong = h.lagDuration == maxLagDuration
 	} else {

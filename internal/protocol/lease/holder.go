@@ -26,6 +26,8 @@ type Reply struct {
 type sentRound struct {
 	id     uint64
 	sentAt clock.Reading
+	// durations are the shortest of this round and all later ones, because the grant of a later round counts for this one.
+	durations Durations
 }
 
 // Holder collects the replies to one replica's rounds. Grantors are named by Raft ID.
@@ -58,11 +60,22 @@ func NewHolder(previousRound, appliedIndex uint64) *Holder {
 }
 
 // StartRound returns a new round and its ID. now must be read before the requests are sent.
-func (h *Holder) StartRound(now clock.Reading, nonce uint64) (round, id uint64) {
+func (h *Holder) StartRound(now clock.Reading, nonce uint64, durations Durations) (round, id uint64) {
+	h.shortenLeases(durations)
 	h.sentRound++
 	id = h.sentRound<<nonceBitCount | nonce%(1<<nonceBitCount)
-	h.sent[h.sentRound%retainedRoundCount] = sentRound{id, now}
+	h.sent[h.sentRound%retainedRoundCount] = sentRound{id, now, durations}
 	return h.sentRound, id
+}
+
+func (h *Holder) shortenLeases(limit Durations) {
+	for round := h.sentRound; ; round-- {
+		earlier := &h.sent[round%retainedRoundCount].durations
+		if earlier.Held <= limit.Held && earlier.Honored <= limit.Honored {
+			return
+		}
+		*earlier = Durations{Held: min(earlier.Held, limit.Held), Honored: min(earlier.Honored, limit.Honored)}
+	}
 }
 
 // FindRound returns the round with id and when it was sent, or round 0 if this holder has not sent it recently.
@@ -139,6 +152,18 @@ func (h *Holder) GetLease(quorum membership.Quorum) (round uint64, sentAt clock.
 		return round, sentAt
 	}
 	return 0, clock.Reading{}
+}
+
+// GetDurations returns those of the lease from round, which is a result of GetLease.
+func (h *Holder) GetDurations(quorum membership.Quorum, round uint64) Durations {
+	if round == 0 {
+		return Durations{}
+	}
+	durations := h.sent[round%retainedRoundCount].durations
+	if durations.Held > maxEndorsedHeldDuration && quorum.RequiresEndorsement(h.confirmed.endorsements) {
+		durations.Held = maxEndorsedHeldDuration
+	}
+	return durations
 }
 
 // GetSentAt returns when round was sent, or false if this holder has not sent it recently.

@@ -22,16 +22,19 @@ type progressSample struct {
 type lagMeter struct {
 	progress   time.Duration
 	advancedAt time.Duration
-	// samples are ascending and younger than maxLag.
+	// samples are ascending and younger than getMaxLag.
 	samples []progressSample
-	// requiredIndex was applied at least maxLag of progress ago.
+	// requiredIndex was applied at least getMaxLag of progress ago.
 	requiredIndex uint64
+	extraDelay    time.Duration
 }
+
+func (m *lagMeter) getMaxLag() time.Duration { return maxLag + m.extraDelay }
 
 func (m *lagMeter) recordProgress(now time.Duration, index uint64) {
 	m.progress += min(now-m.advancedAt, maxProgressStep)
 	m.advancedAt = now
-	for len(m.samples) > 0 && m.progress-m.samples[0].progress >= maxLag {
+	for len(m.samples) > 0 && m.progress-m.samples[0].progress >= m.getMaxLag() {
 		m.requiredIndex = m.samples[0].index
 		m.samples = m.samples[1:]
 	}

@@ -27,7 +27,11 @@
 // spec/leases.pml is a model of this package.
 package lease
 
-import "time"
+import (
+	"time"
+
+	"polaris.example/grantd/internal/protocol/peers"
+)
 
 // Durations are those of one holder's leases.
 type Durations struct {
@@ -42,15 +46,19 @@ const (
 	MaxHonoredDuration = 800 * time.Millisecond
 	// The difference to MaxHonoredDuration covers the age of a caller's anchor, during which that clock may have stopped.
 	mayFreezeHeldDuration = 400 * time.Millisecond
+	// maxEndorsedHeldDuration bounds a lease whose quorum needs endorsements. A pinned triple waits only that long for a forgotten one.
+	maxEndorsedHeldDuration = 400 * time.Millisecond
 	// The difference is over 30 times what two correct timebases can drift apart in that time.
 	continuousHeldDuration    = 300 * time.Millisecond
 	continuousHonoredDuration = 310 * time.Millisecond
 )
 
 // GetDurations returns the durations of a holder. journal/decisions/lease-stall.md prices them.
-func GetDurations(mayFreeze bool) Durations {
+// Each request names its own duration, so any extraDelay is safe.
+func GetDurations(mayFreeze bool, extraDelay peers.ExtraDelay) Durations {
+	held := continuousHeldDuration + extraDelay.ToDuration()
 	if mayFreeze {
-		return Durations{Held: mayFreezeHeldDuration, Honored: MaxHonoredDuration}
+		return Durations{Held: max(held, mayFreezeHeldDuration), Honored: MaxHonoredDuration}
 	}
-	return Durations{Held: continuousHeldDuration, Honored: continuousHonoredDuration}
+	return Durations{Held: held, Honored: continuousHonoredDuration + extraDelay.ToDuration()}
 }

@@ -149,7 +149,7 @@ func TestGrantorBacksOffFromRepeatedStalls(t *testing.T) {
 func TestHolderCountsOnlyAppliedBarriers(t *testing.T) {
 	quorum, holder := newFiveVoterQuorum(), NewHolder(0, 10)
 	sentAt := clock.Reading{Host: 7, Counter: 7}
-	round, _ := holder.StartRound(sentAt, 0)
+	round, _ := holder.StartRound(sentAt, 0, Durations{})
 	holder.ObserveReply(1, Reply{Round: round, BarrierIndex: 10, Granted: true})
 	holder.ObserveReply(2, Reply{Round: round, BarrierIndex: 10, Granted: true})
 	holder.ObserveReply(3, Reply{Round: round, BarrierIndex: 12, Granted: true})
@@ -164,7 +164,7 @@ func TestHolderCountsOnlyAppliedBarriers(t *testing.T) {
 
 func TestHolderIgnoresGrantsOfReturnedRounds(t *testing.T) {
 	quorum, holder := newFiveVoterQuorum(), NewHolder(0, 10)
-	round, _ := holder.StartRound(clock.Reading{}, 0)
+	round, _ := holder.StartRound(clock.Reading{}, 0, Durations{})
 	holder.ReturnLease(3)
 	for grantor := uint64(1); grantor <= 3; grantor++ {
 		holder.ObserveReply(grantor, Reply{Round: round, Granted: true})

@@ -88,3 +88,13 @@ func (p *Propagation) GetKnownIndex(now time.Duration, releasedIndex uint64) (in
 	}
 	return first.index - 1, first.at
 }
+
+// GetRemainingDelay returns the time from now until the reports through releasedIndex have all arrived.
+func (p *Propagation) GetRemainingDelay(now time.Duration, releasedIndex uint64) (delay time.Duration) {
+	for _, report := range p.inFlight {
+		if report.index <= releasedIndex {
+			delay = max(delay, report.at-now)
+		}
+	}
+	return delay
+}

@@ -46,6 +46,13 @@ func (q Quorum) GetEndorsedValue(values Values, endorsements Endorsements) uint6
 	return result
 }
 
+// RequiresEndorsement reports whether GetEndorsedValue can be lower than GetMajorityValue, given endorsements.
+func (q Quorum) RequiresEndorsement(endorsements Endorsements) bool {
+	return slices.ContainsFunc(q.halves[:], func(half quorum.MajorityConfig) bool {
+		return hasSingleOverlap(half) && requiresEndorsement(half, endorsements)
+	})
+}
+
 // hasSingleOverlap reports whether two quorums of half can share only one voter.
 func hasSingleOverlap(half quorum.MajorityConfig) bool {
 	return model.FaultModel{VoterCount: len(half)}.GetQuorumOverlap() == 1

@@ -33,8 +33,10 @@ type Peer struct {
 	MaxRoundTrip time.Duration
 	// QuorumRoundTrip is its round trip to its nearest quorum, or 0.
 	QuorumRoundTrip time.Duration
-	SubleaseDelay   time.Duration
-	LeaderCost      time.Duration
+	// ExtraDelay is the node's ExtraDelays.Own.
+	ExtraDelay    ExtraDelay
+	SubleaseDelay time.Duration
+	LeaderCost    time.Duration
 	// UnlinkedVoters and IsOutsideConnectedMajority describe the node's links, as in wire.LeaseRequest.
 	UnlinkedVoters             []string
 	IsOutsideConnectedMajority bool
@@ -48,6 +50,8 @@ type Peer struct {
 	IsRefused bool
 	// ResourcesLow is true while the node is short of disk space or memory.
 	ResourcesLow bool
+
+	path pathMeter
 }
 
 // Table holds the peers by node name.
@@ -86,6 +90,7 @@ func (p *Peer) ObserveRequest(now clock.Ticks, request *wire.LeaseRequest) {
 	p.RequestedAt = now
 	p.ClockValidAt, p.LeaderCost = 0, time.Duration(request.LeaderCostNanos)
 	p.QuorumRoundTrip = time.Duration(request.QuorumRoundTripNanos)
+	p.ExtraDelay = NewExtraDelay(time.Duration(request.ExtraDelayNanos))
 	p.RelayRaftID, p.CommitTiming = request.RelayRaftId, request.CommitTiming
 	p.UnlinkedVoters, p.IsOutsideConnectedMajority = request.UnlinkedVoters, request.OutsideConnectedMajority
 	if request.ClockValid {
@@ -96,6 +101,7 @@ func (p *Peer) ObserveRequest(now clock.Ticks, request *wire.LeaseRequest) {
 // ObserveRoundTrip tracks the path's delay without its queueing: the estimate falls at once and rises slowly.
 func (p *Peer) ObserveRoundTrip(now clock.Ticks, sample time.Duration) {
 	p.RepliedAt = now
+	p.path.addSample(now, sample)
 	if p.RoundTrip == 0 || sample < p.RoundTrip {
 		p.RoundTrip = sample
 	} else {

@@ -218,6 +218,9 @@ func (s *Stream) sendResults(ids []uint64, checks []protocol.Check) {
 		if len(checks) == 0 && s.stamp.IsRequired {
 			*response = codec.MarkNeedsCallerClock(*response)
 		}
+		if count == 0 && s.stamp.ExtraDelay > 0 {
+			*response = codec.AppendExtraDelay(*response, s.stamp.ExtraDelay.Milliseconds())
+		}
 		if s.utilization.isSaturated() {
 			*response = codec.MarkSaturated(*response)
 		}

@@ -20,6 +20,7 @@ const (
 	tagStreamSaturated = 5<<3 | typeVarint
 	tagStreamExpensive = 6<<3 | typeBytes
 	tagStreamClock     = 7<<3 | typeVarint
+	tagStreamDelay     = 15<<3 | typeVarint
 
 	tagResultID        = 1<<3 | typeVarint
 	tagResultReason    = 2<<3 | typeVarint
@@ -153,6 +154,11 @@ func AppendStreamResponse(buffer []byte, ids []uint64, checks []protocol.Check) 
 		buffer = appendTimeField(buffer, tagStreamLatest, basis.Interval.Latest)
 	}
 	return buffer, count
+}
+
+// AppendExtraDelay sets the field extra_delay_millis of the encoded CheckStreamResponse in response.
+func AppendExtraDelay(response []byte, milliseconds int64) []byte {
+	return protowire.AppendVarint(append(response, tagStreamDelay), uint64(milliseconds))
 }
 
 // MarkNeedsCallerClock sets the field needs_caller_clock of the encoded CheckStreamResponse in response.
