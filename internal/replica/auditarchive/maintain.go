@@ -34,6 +34,8 @@ const (
 	overdueAge   = 2 * maxUnsealedAge
 	// Only a bulk load leaves a backlog of bulkLoadBytes. It is limited by the processors, so its records are compressed faster.
 	bulkLoadBytes = 4 * segmentBytes
+	// So is a segment that is due within highRateAge, which takes about 2,000 writes a second.
+	highRateAge = 8 * time.Second
 	// The budget leaves a tenth of the file system available for the log and the state, or maxReserveBytes if that is less.
 	maxReserveBytes = 8 << 30
 )
@@ -158,7 +160,7 @@ func (m *maintainer) findInvalidSegment() (position int, cause string) {
 }
 
 func (m *maintainer) sealRecords() error {
-	m.builder.PreferSpeed = m.backlog.SizeBytes >= bulkLoadBytes
+	m.builder.PreferSpeed = m.backlog.SizeBytes >= bulkLoadBytes || m.summary.Floor.Sub(m.backlog.Floor) < highRateAge
 	encoded, err := m.builder.Encode()
 	if err == nil && m.cluster != nil && hasUnknownCascade(m.builder.GetCascades()) {
 		encoded, err = m.completeCascades(encoded)

@@ -245,7 +245,7 @@ func (z *columnCompressor) appendColumns(buffer []byte, c *columnSet, afterStep 
 func (z *columnCompressor) compressColumn(column []byte, afterStep func()) (err error) {
 	if z.encoder == nil {
 		z.encoder, err = zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(1<<20), zstd.WithEncoderCRC(false),
-			zstd.WithEncoderLevel(z.level))
+			zstd.WithEncoderLevel(z.level), zstd.WithAllLitEntropyCompression(true))
 	}
 	z.output.Reset()
 	if err != nil || len(column) == 0 {
