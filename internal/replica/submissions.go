@@ -8,7 +8,7 @@ import (
 
 // submissionInterval is the mean time between calls with writes below which they share a Flush of the Node, and so
 // a system call here and a Flush at the leader. It is also the most that one waits. See journal/decisions/write-path.md.
-const submissionInterval = 2 * time.Millisecond
+const submissionInterval = 4 * time.Millisecond
 
 // submitEvent is runEvent, except that it may defer event and return true. A halt or stop then drops event.
 func (r *Replica) submitEvent(event func()) bool {

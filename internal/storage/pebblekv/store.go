@@ -25,6 +25,10 @@ type store struct {
 	corrupt  atomic.Bool
 	removed  bool // guarded by volume.mutex
 
+	// lastCommit is nil before the first background commit. commitMutex serializes its changes.
+	lastCommit  atomic.Pointer[backgroundCommit]
+	commitMutex sync.Mutex
+
 	mutex          sync.Mutex
 	closed         bool
 	referenceCount int // running operations and open snapshots, plus one until Close
@@ -51,8 +55,15 @@ func (s *store) releaseReference() error {
 	return errors.Join(s.db.Close(), s.volume.forgetStore(s))
 }
 
-// runOperation calls operation while the database is open.
+// runOperation calls operation while the database is open and has every committed batch.
 func (s *store) runOperation(operation func() error) error {
+	if err := s.waitForCommit(); err != nil {
+		return err
+	}
+	return s.runWhileOpen(operation)
+}
+
+func (s *store) runWhileOpen(operation func() error) error {
 	if err := s.acquireReference(); err != nil {
 		return err
 	}
@@ -73,11 +84,14 @@ func (s *store) Close() error {
 	if wasClosed {
 		return nil
 	}
-	return s.releaseReference()
+	return errors.Join(s.waitForCommit(), s.releaseReference())
 }
 
 func (s *store) Get(key []byte) (value []byte, found bool, err error) {
-	err = s.runOperation(func() (err error) {
+	if err := s.waitForKey(key); err != nil {
+		return nil, false, err
+	}
+	err = s.runWhileOpen(func() (err error) {
 		value, found, err = getValue(s.db, key)
 		return err
 	})
@@ -103,6 +117,9 @@ func (s *store) EstimateSize(lower, upper []byte) (size uint64, err error) {
 func (s *store) Flush() error { return s.runOperation(s.db.Flush) }
 
 func (s *store) NewSnapshot() (kv.Snapshot, error) {
+	if err := s.waitForCommit(); err != nil {
+		return nil, err
+	}
 	if err := s.acquireReference(); err != nil {
 		return nil, err
 	}
@@ -233,7 +250,6 @@ func (b *batch) DeleteRange(lower, upper []byte) {
 }
 
 func (b *batch) Commit(sync bool) error {
-	defer b.changes.Close()
 	s := b.store
 	if sync && s.profile == kv.ProfileState {
 		return kv.ErrSyncUnsupported
@@ -241,6 +257,10 @@ func (b *batch) Commit(sync bool) error {
 	if s.corrupt.Load() {
 		return fmt.Errorf("store %q: %w", s.name, kv.ErrCorrupt)
 	}
+	if s.profile == kv.ProfileState && b.changes.Len() >= minBackgroundBatchSize {
+		return s.startCommit(b)
+	}
+	defer b.changes.Close()
 	if sync && b.changes.Empty() {
 		_ = b.changes.LogData(nil, nil) // Pebble skips an empty batch, and with it the sync of earlier ones
 	}

@@ -47,7 +47,7 @@ func (fs *checksumFS) Create(path string, category vfs.DiskWriteCategory) (vfs.F
 	if err != nil || !fs.isTable(path) {
 		return file, err
 	}
-	return &checksumWriter{File: file, fs: fs, path: path}, nil
+	return &checksumWriter{File: newBufferedFile(file), fs: fs, path: path}, nil
 }
 
 func (fs *checksumFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {

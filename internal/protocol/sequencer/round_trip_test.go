@@ -1,0 +1,71 @@
+package sequencer
+
+import (
+	"slices"
+	"testing"
+
+	"polaris.example/grantd/internal/protocol/clock"
+	"polaris.example/grantd/internal/wire"
+)
+
+const ticksPerSecond = 1000 / clock.MillisecondsPerTick
+
+// modelLoad describes one caller's grants, and replicas that apply appliedPerTick of them. An entry is
+// reported as applied at least delay after its append, and is released half of delay after that.
+type modelLoad struct {
+	offeredPerTick, writesPerCall, appliedPerTick int
+	delay                                         clock.Ticks
+}
+
+// runLoad returns the writes a second, and the longest wait of an entry behind earlier ones, after 8 s of load.
+func (l modelLoad) runLoad() (rate int, maxWait clock.Ticks) {
+	const loadStart, measurementStart, end = 5 * ticksPerSecond, 13 * ticksPerSecond, 15 * ticksPerSecond
+	const entriesPerTick = 3
+	s, callNumber, workEnd, sequencedCount := New(estimateNoSteps), uint64(0), 0, 0
+	var appliedTimes []clock.Ticks
+	countApplied := func(now clock.Ticks) uint64 {
+		count, _ := slices.BinarySearch(appliedTimes, now+1)
+		return uint64(count)
+	}
+	for now := l.delay; now < end; now++ {
+		s.ObserveProgress(now, countApplied(now-l.delay/2), []Replica{{RaftID: 1, AppliedIndex: countApplied(now)}})
+		for count := 0; now >= loadStart && count < l.offeredPerTick; count += l.writesPerCall {
+			callNumber++
+			s.AdmitProposal(newProposal("caller", callNumber, grantWrite, l.writesPerCall))
+		}
+		for count := 0; count < entriesPerTick && s.IsEntryDue(now); count++ {
+			entry, writeCount := &wire.LogEntry{Clock: &wire.ClockRecord{}}, 0
+			s.FillEntry(now, entry, true)
+			for _, proposal := range entry.Proposals {
+				writeCount += len(proposal.Writes)
+			}
+			workEnd = max(workEnd, int(now)*l.appliedPerTick) + writeCount
+			appliedTimes = append(appliedTimes, clock.Ticks(workEnd/l.appliedPerTick)+l.delay)
+			s.ObserveAppended(now, uint64(len(appliedTimes)))
+			if now >= measurementStart {
+				sequencedCount, maxWait = sequencedCount+writeCount, max(maxWait, clock.Ticks(workEnd/l.appliedPerTick)-now)
+			}
+		}
+	}
+	return sequencedCount * int(ticksPerSecond) / int(end-measurementStart), maxWait
+}
+
+func TestWindowsFollowTheRoundTripAndBoundTheQueue(t *testing.T) {
+	for _, delay := range []clock.Ticks{75 / clock.MillisecondsPerTick, 250 / clock.MillisecondsPerTick, 400 / clock.MillisecondsPerTick} {
+		for name, load := range map[string]modelLoad{
+			"batches":                  {offeredPerTick: 3000, writesPerCall: 1000, appliedPerTick: 2500},
+			"batches on slow replicas": {offeredPerTick: 1000, writesPerCall: 1000, appliedPerTick: 250},
+			"grouped single writes":    {offeredPerTick: 625, writesPerCall: 25, appliedPerTick: 1250},
+		} {
+			load.delay = delay
+			rate, maxWait := load.runLoad()
+			t.Logf("%s with a delay of %d ticks: %d writes/s and a wait of %d ticks", name, delay, rate, maxWait)
+			if expected := min(load.offeredPerTick, load.appliedPerTick) * int(ticksPerSecond); rate < expected*95/100 {
+				t.Errorf("the rate is %d, expected %d", rate, expected)
+			}
+			if maxWait > 2*maxQueueDelay {
+				t.Errorf("an entry waits for %d ticks, expected about %d", maxWait, maxQueueDelay)
+			}
+		}
+	}
+}
