@@ -34,16 +34,16 @@ func (s *estimatingStore) Get(key []byte) ([]byte, bool, error) {
 	return s.Store.Get(key)
 }
 
-// reclaimGrants issues grants before and after an upgrade from firstFormat, and returns how many are stored after each following hour.
-func reclaimGrants(t *testing.T, firstFormat migration.Format, bucketSize uint64) (storedCounts []int, grantReadCount int) {
-	f := statetest.NewFixtureOfFormat(t, firstFormat)
+// reclaimGrants issues grants, format1Count of them in format 1, and returns how many are stored after each following hour.
+func reclaimGrants(t *testing.T, format1Count int, bucketSize uint64) (storedCounts []int, grantReadCount int) {
+	f := statetest.NewFormat1Fixture(t)
 	base := &estimatingStore{Store: f.Store, bucketSize: bucketSize}
 	var err error
 	f.Store, err = OpenStore(base)
 	testutil.RequireNoError(t, err)
 	f.ReopenMachine(state.Options{ReclaimBudget: 3})
 	for number := range 200 {
-		if number == 50 && firstFormat != migration.LatestFormat {
+		if number == format1Count {
 			f.RaiseFormat(migration.LatestFormat)
 		}
 		f.IssueGrant(fmt.Sprint("user:", number), time.Duration(1+number*7%500)*time.Minute)
@@ -63,12 +63,12 @@ func reclaimGrants(t *testing.T, firstFormat migration.Format, bucketSize uint64
 }
 
 func TestScanOfGrantsDeletesWhatTheirListingsWould(t *testing.T) {
-	for _, firstFormat := range []migration.Format{migration.Format1, migration.LatestFormat} {
-		expectedCounts, listedReadCount := reclaimGrants(t, firstFormat, 0)
-		storedCounts, scannedReadCount := reclaimGrants(t, firstFormat, 1)
+	for _, format1Count := range []int{0, 50} {
+		expectedCounts, listedReadCount := reclaimGrants(t, format1Count, 0)
+		storedCounts, scannedReadCount := reclaimGrants(t, format1Count, 1)
 		testutil.RequireEqual(t, "stored grants", fmt.Sprint(storedCounts), fmt.Sprint(expectedCounts))
 		testutil.RequireEqual(t, "remaining grants", storedCounts[len(storedCounts)-1], 0)
-		if firstFormat == migration.LatestFormat && scannedReadCount > listedReadCount/10 {
+		if format1Count == 0 && scannedReadCount > listedReadCount/10 {
 			t.Errorf("%d grants were read beside the scan, expected far fewer than the %d without it", scannedReadCount, listedReadCount)
 		}
 	}
