@@ -65,7 +65,7 @@ var groupMutants = []mutant{
 	},
 	{
 		name:            "an elevation is revoked instead of shortened",
-		edits:           []edit{{"state/writes/grants/revoke.go", "ExpiresAt <= e.Summary.Floor", "ExpiresAt < model.TimeFromProto(q.ExpiresAt)"}},
+		edits:           []edit{{"state/writes/grants/revoke.go", "<= e.Summary.Floor", "< model.TimeFromProto(q.ExpiresAt)"}},
 		scenario:        "TestElevationIsShortenedToItsRemainingPath",
 		expectedFailure: "a valid path leads to a matching grant",
 	},

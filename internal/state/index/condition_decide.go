@@ -107,7 +107,11 @@ func (r policyReader) evaluateCondition(name reference) conditionResult {
 	if version.expression != 0 && !scope.skipsExpressions && result.Reason != pb.Reason_CONDITION_FAILED {
 		program := condition.GetProgram(r.arena.getName(version.expression).getText()[len(expressionPrefix):])
 		r.meter.countSteps(program.EstimateCost(scope.checkContext))
-		value := program.Evaluate(scope.checkContext, r.interval)
+		interval := r.interval
+		if r.startedThrough != 0 {
+			interval = model.Interval{Earliest: r.startedThrough, Latest: r.startedThrough}
+		}
+		value := program.Evaluate(scope.checkContext, interval)
 		result.addResult(&conditionResult{
 			Decision: model.Decision{Reason: value.Reason, NotBefore: value.NotBefore, ExpiresAt: value.ExpiresAt}, failedName: name, err: value.Err,
 		})

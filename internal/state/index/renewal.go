@@ -108,7 +108,7 @@ func (s *Snapshot) MayBeRenewed(query model.Query, decision *model.Decision, max
 }
 
 // AssumeStarted makes the later results of s count the records that start by instant as started. Their ends are still judged
-// by the snapshot's interval. The deny rules that expire by instant count as expired. An instant of 0 has no effect.
+// by the snapshot's interval. Conditions and the ends of deny rules are judged at instant. An instant of 0 has no effect.
 func (s *Snapshot) AssumeStarted(instant model.Time) {
 	s.reader.startedThrough, s.reader.isFuture = instant, instant != 0
 }

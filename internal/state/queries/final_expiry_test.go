@@ -68,6 +68,21 @@ func TestQueriesWaitForARenewableMembershipOfAGrantThatStartsInTheStall(t *testi
 	expectQueriesToWait(f, "own", false)
 }
 
+func TestLookupWaitsForARenewableGrantWhoseRestrictionEndsInTheStall(t *testing.T) {
+	f := statetest.NewFixture(t)
+	f.RunWrite("admin", `put_condition {name: "later" expression: "now.isAfter(%d)"}`, f.Now.Add(30*time.Second).ToProto().Seconds)
+	f.RunWrite("admin", `put_deny_rule {name: "freeze" resource: "frozen" actions: "read" ttl {seconds: 30}}`)
+	f.RunWrite("admin", `grant {subject: "alice" resource: "conditional" actions: "read" condition: "later" ttl {seconds: 60}}`)
+	f.RunWrite("admin", `grant {subject: "alice" resource: "frozen" actions: "read" ttl {seconds: 60}}`)
+	f.Now = f.Now.Add(2 * time.Minute)
+	for _, resource := range []string{"conditional", "frozen"} {
+		reader, request := f.NewReader(), &pb.ListSubjectsRequest{Action: "read", Resource: resource}
+		_, err := reader.ListSubjects(statetest.NewCaller("auditor"), request, f.GetInterval())
+		testutil.RequireNoError(t, err)
+		testutil.RequireEqual(t, "the lookup of "+resource+" waits", reader.AwaitsFinalExpiry(), true)
+	}
+}
+
 func TestExplanationOfAnAllowCallsNoRenewableGrantExpired(t *testing.T) {
 	f := statetest.NewFixture(t)
 	f.IssueGrant("alice", time.Hour)
