@@ -22,6 +22,7 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/protocol/clock"
+	"polaris.example/grantd/internal/protocol/confirmation"
 	"polaris.example/grantd/internal/protocol/consensus"
 	"polaris.example/grantd/internal/protocol/localdisk"
 	"polaris.example/grantd/internal/wire"
@@ -49,6 +50,7 @@ type Task = localdisk.Task
 // Environment is the world outside a Node.
 type Environment interface {
 	localdisk.Environment
+	Confirmers
 	// ReadClocks may be called from any thread.
 	ReadClocks() clock.Reading
 	// DrawNonce returns a random number that the machine does not repeat after it has resumed from a memory image.
@@ -57,8 +59,6 @@ type Environment interface {
 	Send(node string, envelope *wire.Envelope)
 	// SetNodes replaces the list of peers.
 	SetNodes(nodes []*pb.Node)
-	// DescribeConfirmers is confirmation.Asker.DescribeConfirmers. It is called only if Config.HasConfirmers.
-	DescribeConfirmers(status *pb.ProofStatus)
 	// StartCooldown schedules one call of Node.EndCooldown.
 	StartCooldown()
 	// ScheduleEvent runs event on the Node's thread after delay, and then Node.Flush.
@@ -71,4 +71,14 @@ type Environment interface {
 	GetWitnessBoot() clock.WitnessBoot
 	// WriteLinks stores the state of the links in the witness page, for the next process.
 	WriteLinks(data []byte)
+}
+
+// Confirmers is the confirmation.Asker of the replica's process. It runs beside the Node, so that no check waits for the Node's thread.
+type Confirmers interface {
+	// GetConfirmation returns the latest result, or the zero value without an Asker.
+	GetConfirmation() confirmation.Result
+	// JoinConfirmation is JoinRound, and arranges a Node.Flush once that round is answered. It needs a result that HasConfirmers.
+	JoinConfirmation() uint64
+	// DescribeConfirmers is called only if Config.HasConfirmers.
+	DescribeConfirmers(status *pb.ProofStatus)
 }

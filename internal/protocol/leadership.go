@@ -1,7 +1,6 @@
 package protocol
 
 import (
-	"math"
 	"time"
 
 	"polaris.example/grantd/internal/protocol/clock"
@@ -85,23 +84,12 @@ func (l *leadership) observeProgress() {
 	l.sequencer.ObserveProgress(n.tick, l.member.leases.GetReleasedIndex(), l.replicas)
 }
 
-// updateEvidenceRound tells the sequencer which writes the clock evidence postdates, and returns that evidence's oldest round.
-func (l *leadership) updateEvidenceRound() (minRound uint64) {
-	if !l.node.clocks.mayFreeze() {
-		l.sequencer.SetEvidenceRound(math.MaxUint64)
-		return 0
-	}
-	minRound = l.node.clocks.getEstimate().GetRound()
-	l.sequencer.SetEvidenceRound(minRound)
-	return minRound
-}
-
 // appendEntry appends at most one entry, and reports whether it did. It
 // reads the clock after all queueing, immediately before the append.
 func (l *leadership) appendEntry() bool {
 	n := l.node
 	l.observeProgress()
-	minRound := l.updateEvidenceRound()
+	minRound, confirmedTime := l.updateEvidenceRounds()
 	if !l.sequencer.IsEntryDue(n.tick) || l.consensus.IsHandingOver() {
 		return false
 	}
@@ -117,6 +105,8 @@ func (l *leadership) appendEntry() bool {
 	if failure != nil {
 		// Apply still returns the outcomes of retries, and refuses the rest for this reason.
 		entry.ClockFailure = failure.Reason
+	} else {
+		entry.Clock.LatestUnixNanos = max(entry.Clock.LatestUnixNanos, int64(confirmedTime))
 	}
 	if !l.sequencer.FillEntry(n.tick, entry, n.tick-l.handover.GetClockValidAt() < clockWaitTimeout) {
 		return false

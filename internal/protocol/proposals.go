@@ -1,7 +1,6 @@
 package protocol
 
 import (
-	"polaris.example/grantd/internal/model/writekind"
 	"polaris.example/grantd/internal/protocol/clock"
 	"polaris.example/grantd/internal/protocol/exchange"
 	"polaris.example/grantd/internal/wire"
@@ -25,14 +24,11 @@ func (l *leadership) handleProposal(from exchange.Identity, proposal *wire.Propo
 	if l.sequencer.IsAdmitted(proposal.OriginIncarnation, proposal.RequestId) {
 		return
 	}
-	l.sequencer.SetSentRound(l.node.sentRound)
+	l.sequencer.SetNextRounds(l.requestEvidence(proposal))
 	if !l.sequencer.AdmitProposal(proposal) {
 		refusal := &wire.ProposalRefusal{OriginIncarnation: proposal.OriginIncarnation, RequestId: proposal.RequestId}
 		l.member.sendTo(from.Node, from.RaftID, &wire.Envelope{Body: &wire.Envelope_ProposalRefusal{ProposalRefusal: refusal}})
 		return
-	}
-	if l.node.clocks.mayFreeze() && !writekind.AreRevocations(proposal.Writes) {
-		l.node.RequestRound(l.node.sentRound + 1)
 	}
 	l.scheduleReceipt(scheduledReceipt{raftID: from.RaftID, originIncarnation: proposal.OriginIncarnation, requestID: proposal.RequestId})
 }

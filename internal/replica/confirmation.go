@@ -52,3 +52,14 @@ func (e processEnvironment) DescribeConfirmers(status *pb.ProofStatus) {
 		endpoint.DescribeConfirmers(status)
 	}
 }
+
+func (e processEnvironment) GetConfirmation() confirmation.Result {
+	if endpoint := e.confirmers.Load(); endpoint != nil {
+		return endpoint.GetResult()
+	}
+	return confirmation.Result{}
+}
+
+func (e processEnvironment) JoinConfirmation() uint64 {
+	return e.confirmers.Load().JoinRoundAndNotify(e.flushNode)
+}

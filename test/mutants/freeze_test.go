@@ -47,7 +47,7 @@ var freezeMutants = []mutant{
 	},
 	{
 		name:            "write uses evidence from before its arrival",
-		edits:           []edit{{"protocol/leadership.go", "!l.node.clocks.mayFreeze()", "true"}},
+		edits:           []edit{{writeEvidenceFile, "!n.clocks.mayFreeze() {", "true {"}},
 		scenario:        "TestWriteAfterAFreezeOfTheLeaderGetsANewInterval",
 		expectedFailure: `not_before is .* before the request`,
 	},

@@ -51,6 +51,7 @@ var mutants = slices.Concat(
 	checkMutants,
 	checkProcessMutants,
 	imageProofMutants,
+	confirmationMutants,
 	clockMutants,
 	clockStepMutants,
 	freezeMutants,

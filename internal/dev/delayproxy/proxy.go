@@ -112,6 +112,10 @@ func (p *Proxy) acceptConnections(ctx context.Context) {
 func (p *Proxy) forwardConnection(ctx context.Context, client net.Conn) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	if p.delay == 0 && p.waitUntilUnblocked(closedChannel) {
+		p.forwardWithoutDelay(ctx, client)
+		return
+	}
 	requests := p.startReading(ctx, client)
 
 	// A dialer that gives up during a partition never reaches the target.

@@ -28,11 +28,14 @@ func RunWithConfirmers(seed uint64, trace io.Writer) (Counts, error) {
 type confirmationEndpoint struct {
 	process *process
 	// asker is nil without confirmer_count.
-	asker  *confirmation.Asker
-	result confirmation.Result
+	asker           *confirmation.Asker
+	confirmerByNode map[string]*confirmation.Confirmer
+	result          confirmation.Result
 	// timerDeadline is 0 while no flush is scheduled.
 	timerDeadline time.Duration
 	nonceCount    uint64
+	// writeRound is the latest round that a write has joined.
+	writeRound uint64
 }
 
 func (c *cluster) getZone(node string) string { return cmp.Or(c.options.ZoneByNode[node], node) }
@@ -43,9 +46,10 @@ func (p *process) startConfirmations() {
 		return
 	}
 	e.asker = confirmation.NewAsker(c.getZone(p.name), c.options.ConfirmerCount, e)
+	e.confirmerByNode = map[string]*confirmation.Confirmer{}
 	for _, node := range c.nodes {
 		if node.Site == p.machine.node.Site && node.Name != p.name {
-			e.asker.AddConfirmer(node.Name, c.getZone(node.Name))
+			e.confirmerByNode[node.Name] = e.asker.AddConfirmer(node.Name, c.getZone(node.Name))
 		}
 	}
 	e.flushRequests()
@@ -53,6 +57,15 @@ func (p *process) startConfirmations() {
 
 func (p *process) DescribeConfirmers(status *pb.ProofStatus) {
 	p.confirmations.asker.DescribeConfirmers(status)
+}
+
+func (p *process) GetConfirmation() confirmation.Result { return p.confirmations.result }
+
+func (p *process) JoinConfirmation() uint64 {
+	e := &p.confirmations
+	e.writeRound = e.asker.JoinRound()
+	p.cluster.scheduleEvent(0, func() { e.runEvent(e.flushRequests) })
+	return e.writeRound
 }
 
 // runEvent runs event on the event loop of the check process, which a pause of the replica alone does not stop.
@@ -91,7 +104,10 @@ func (e *confirmationEndpoint) flushRequests() {
 	if result == e.result {
 		return
 	}
-	e.result = result
+	hasWaitingWrite := e.writeRound > e.result.Round
+	if e.result = result; hasWaitingWrite {
+		p.postEvent(func() {})
+	}
 	p.resumeCalls()
 	for _, waiting := range slices.Clone(p.calls) {
 		p.requestRound(waiting)
@@ -105,31 +121,41 @@ func (e *confirmationEndpoint) DrawNonce() uint64 {
 }
 
 func (e *confirmationEndpoint) SendRequest(to *confirmation.Confirmer, nonce uint64) {
-	asking, c := e.process, e.process.cluster
-	c.network.sendConfirmationMessage(link{asking.name, to.Node}, false, func() {
+	c := e.process.cluster
+	c.network.sendConfirmationMessage(link{e.process.name, to.Node}, func() {
 		for _, m := range c.findMachines(to.Node) {
 			if p := m.process; p != nil {
-				p.confirmations.runEvent(func() { e.sendReply(p, to, nonce) })
+				p.confirmations.runEvent(func() { p.confirmations.sendReply(e, nonce) })
 			}
 		}
 	})
 }
 
-// sendReply answers a request of e at the process confirming.
-func (e *confirmationEndpoint) sendReply(confirming *process, from *confirmation.Confirmer, nonce uint64) {
-	reply := confirming.child.shared.ConfirmRequest(confirming.readClocks)
-	confirming.cluster.network.sendConfirmationMessage(link{from.Node, e.process.name}, true, func() {
-		e.runEvent(func() {
-			e.asker.HandleReply(e.process.cluster.now, from, nonce, reply)
-			e.flushRequests()
-		})
+type confirmationReply struct {
+	nonce uint64
+	confirmation.Reply
+}
+
+func (e *confirmationEndpoint) sendReply(to *confirmationEndpoint, nonce uint64) {
+	p, network := e.process, &e.process.cluster.network
+	path, reply := link{p.name, to.process.name}, confirmationReply{nonce, p.child.shared.ConfirmRequest(p.readClocks)}
+	if network.observeConfirmation != nil {
+		network.observeConfirmation(path, reply)
+	}
+	network.sendConfirmationMessage(path, func() { to.receiveReply(p.name, reply) })
+}
+
+func (e *confirmationEndpoint) receiveReply(from string, reply confirmationReply) {
+	e.runEvent(func() {
+		e.asker.HandleReply(e.process.cluster.now, e.confirmerByNode[from], reply.nonce, reply.Reply)
+		e.flushRequests()
 	})
 }
 
 // sendConfirmationMessage calls deliver when a request or a reply arrives. It has the faults of sendEnvelope.
-func (n *network) sendConfirmationMessage(path link, isReply bool, deliver func()) {
+func (n *network) sendConfirmationMessage(path link, deliver func()) {
 	c := n.cluster
-	if n.interceptConfirmation != nil && n.interceptConfirmation(path, isReply, deliver) || n.blocked[path] || n.drawFault() {
+	if n.blocked[path] || n.drawFault() {
 		return
 	}
 	if n.drawFault() {

@@ -19,8 +19,8 @@ type network struct {
 	lastArrival map[link]time.Duration
 	// intercept, if set, sees each message first, and reports whether it takes the message off the network.
 	intercept func(path link, envelope *wire.Envelope) bool
-	// interceptConfirmation does the same for confirmations. It may call deliver later.
-	interceptConfirmation func(path link, isReply bool, deliver func()) bool
+	// observeConfirmation, if set, sees each reply of a confirmer.
+	observeConfirmation func(path link, reply confirmationReply)
 }
 
 func newNetwork(c *cluster) network {

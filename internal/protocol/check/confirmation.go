@@ -2,16 +2,11 @@ package check
 
 import (
 	"slices"
-	"time"
 
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/protocol/clock"
 	"polaris.example/grantd/internal/protocol/confirmation"
 )
-
-// maxConfirmationWidening is how much the confirmers' intervals may add to this replica's. More shows that one
-// of the machines has been frozen. A quorum round then gives a decision where the wide interval would give none.
-const maxConfirmationWidening = 150 * time.Millisecond
 
 // ConfirmRequest returns this replica's reply to another replica's request, which must have arrived before the call.
 func (c *Checker) ConfirmRequest() confirmation.Reply {
@@ -32,7 +27,12 @@ func (v *View) confirmRequest(readClocks func() clock.Reading) confirmation.Repl
 	if failure != nil || v.GetFailure() != nil || v.GetLeaseRemaining(now) <= 0 {
 		return confirmation.Reply{}
 	}
-	return confirmation.Reply{ReadIndex: v.ReadIndex, HistoryID: v.HistoryID, Interval: interval}
+	return confirmation.Reply{ReadIndex: v.ReadIndex, HistoryID: v.HistoryID, Interval: v.narrowOwnInterval(interval, now)}
+}
+
+// narrowOwnInterval uses the retained evidence as a machine does that never freezes, because only such a machine must be right.
+func (v *View) narrowOwnInterval(interval model.Interval, now clock.Reading) model.Interval {
+	return v.Estimate.NarrowInterval(interval, now, &clock.Stamp{}, v.GetAnchorRound(), false)
 }
 
 // canUseConfirmers reports whether this replica contributes its own part to a confirmation at now.
@@ -45,16 +45,7 @@ func (v *View) acceptsConfirmation(reply *confirmation.Reply, now clock.Reading)
 	if reply.IsRefusal() || !v.canUseConfirmers(now) || reply.HistoryID != v.HistoryID || reply.ReadIndex > v.AppliedIndex {
 		return false
 	}
-	own, failure := v.Estimate.GetInterval(now, 0, v.Floor)
-	maxWidth := min(own.GetWidth()+maxConfirmationWidening, v.Estimate.GetMaxUncertainty())
-	return failure == nil && coverConfirmation(own, reply, v.Floor).GetWidth() <= maxWidth
-}
-
-// coverConfirmation returns the decision interval under a confirmation. The floor is never ahead of true time on any machine.
-func coverConfirmation(own model.Interval, reply *confirmation.Reply, floor model.Time) model.Interval {
-	interval := reply.CoverInterval(own)
-	interval.Earliest = max(interval.Earliest, floor)
-	return interval
+	return reply.IsNearEstimate(v.Estimate, now, v.Floor)
 }
 
 // awaitProof makes w wait for a quorum round. If isConfirmable, a confirmation ends the wait too, unless the call has had one.

@@ -78,7 +78,7 @@ func (v *View) getProof(batch *Batch, now clock.Reading) (freshness.Proof, *apie
 	}
 	if confirmed := &batch.Wait.arrival.confirmation; kind == freshness.Confirmation {
 		horizon.Index = max(horizon.Index, confirmed.ReadIndex)
-		interval = coverConfirmation(interval, confirmed, v.Floor)
+		interval = confirmed.CoverInterval(v.narrowOwnInterval(interval, now), v.Floor)
 	}
 	return freshness.Proof{
 		Kind:           kind,

@@ -59,7 +59,7 @@ func (r *Read) executeQuery(view *View, kind freshness.ProofKind, now clock.Read
 	interval, failure := view.Estimate.GetInterval(now, 0, summary.Floor)
 	if failure == nil && view.ClockFailure == nil {
 		if kind == freshness.Confirmation {
-			interval = coverConfirmation(interval, &r.Wait.arrival.confirmation, summary.Floor)
+			interval = r.Wait.arrival.confirmation.CoverInterval(interval, summary.Floor)
 		}
 		failure = summary.Access.Authenticate(r.Caller, interval)
 	} else {

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/model"
 )
 
 const (
@@ -92,7 +93,8 @@ func (a *Asker) combineReplies(round, historyID uint64) {
 	}
 	combined := answered[0].reply
 	for _, c := range answered[1:a.confirmerCount] {
-		combined.ReadIndex, combined.Interval = max(combined.ReadIndex, c.reply.ReadIndex), combined.CoverInterval(c.reply.Interval)
+		combined.ReadIndex = max(combined.ReadIndex, c.reply.ReadIndex)
+		combined.Interval = combined.CoverInterval(c.reply.Interval, model.MinTime)
 	}
 	a.result.Round, a.result.Reply = round, combined
 }

@@ -7,7 +7,16 @@
 // journal/decisions/confirmation.md has the argument, the alternatives and the measurements.
 package confirmation
 
-import "polaris.example/grantd/internal/model"
+import (
+	"time"
+
+	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/protocol/clock"
+)
+
+// maxWidening is how much the confirmers' intervals may add to that of the asking replica. More shows that one
+// of the machines has been frozen. A quorum round then gives a decision where the wide interval would give none.
+const maxWidening = 150 * time.Millisecond
 
 // Reply is what one confirmer, or several together, stated after a request had arrived. The zero value is a refusal.
 type Reply struct {
@@ -22,9 +31,15 @@ type Reply struct {
 // IsRefusal reports whether r confirms nothing.
 func (r *Reply) IsRefusal() bool { return r.ReadIndex == 0 }
 
-// CoverInterval returns the smallest interval that contains both interval and that of r.
-func (r *Reply) CoverInterval(interval model.Interval) model.Interval {
-	return model.Interval{Earliest: min(interval.Earliest, r.Interval.Earliest), Latest: max(interval.Latest, r.Interval.Latest)}
+// CoverInterval returns the smallest interval that contains both interval and that of r, raised to floor.
+func (r *Reply) CoverInterval(interval model.Interval, floor model.Time) model.Interval {
+	return model.Interval{Earliest: max(floor, min(interval.Earliest, r.Interval.Earliest)), Latest: max(interval.Latest, r.Interval.Latest)}
+}
+
+// IsNearEstimate reports whether estimate has an interval at now, and CoverInterval keeps that narrow enough to decide with.
+func (r *Reply) IsNearEstimate(estimate *clock.Estimate, now clock.Reading, floor model.Time) bool {
+	own, failure := estimate.GetInterval(now, 0, floor)
+	return failure == nil && r.CoverInterval(own, floor).GetWidth() <= min(own.GetWidth()+maxWidening, estimate.GetMaxUncertainty())
 }
 
 // Result is what an Asker has established. The zero value confirms nothing.

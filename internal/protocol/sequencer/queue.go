@@ -71,13 +71,13 @@ type writeQueue struct {
 	budget           int
 	now, heavyTurnAt clock.Ticks
 	// A new proposal must wait until evidenceRound has reached nextRound.
-	nextRound, evidenceRound uint64
+	nextRound, evidenceRound Rounds
 }
 
 type queuedProposal struct {
 	*wire.Proposal
 	// firstRound is the first lease round after the proposal's arrival.
-	firstRound uint64
+	firstRound Rounds
 	// constraints are those of the writes that are not sequenced yet.
 	constraints []writekind.OrderConstraint
 }
@@ -215,7 +215,7 @@ func (w *writeQueue) dequeueWrites(entry *wire.LogEntry, slot *windowEntry, cost
 // dequeueTurn returns the weights of what it moved in the queue and in the window. A proposal may be split: each
 // part's request ID is that of the whole plus the offset of the part's first write.
 func (q *callerQueue) dequeueTurn(
-	entry *wire.LogEntry, slot *windowEntry, costs *costTable, limit int, evidenceRound uint64,
+	entry *wire.LogEntry, slot *windowEntry, costs *costTable, limit int, evidenceRound Rounds,
 ) (queuedWeight, weight int) {
 	for q.hasReadyProposal(evidenceRound) && weight < limit {
 		proposal, start := q.proposals[0], q.offset

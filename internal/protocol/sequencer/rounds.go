@@ -3,16 +3,23 @@ package sequencer
 import "slices"
 
 // After a freeze of the leader's machine, old clock evidence looks fresh. An ordinary write therefore waits for evidence
-// from a lease round after its arrival. A revocation needs no clock, and does not wait.
+// from a lease round or a confirmation after its arrival. A revocation needs no clock, and does not wait.
 
-// SetSentRound records the latest lease round that the leader has sent. It must precede AdmitProposal.
-func (s *Sequencer) SetSentRound(round uint64) { s.ordinary.nextRound = round + 1 }
+// Rounds is one lease round and one round of confirmation.
+type Rounds struct{ Lease, Confirmation uint64 }
 
-// SetEvidenceRound records the oldest lease round whose evidence the next entry may count.
-func (s *Sequencer) SetEvidenceRound(round uint64) { s.ordinary.evidenceRound = round }
+func (r Rounds) hasReachedEither(first Rounds) bool {
+	return r.Lease >= first.Lease || r.Confirmation >= first.Confirmation
+}
 
-func (q *callerQueue) hasReadyProposal(evidenceRound uint64) bool {
-	return len(q.proposals) > 0 && q.proposals[0].firstRound <= evidenceRound
+// SetNextRounds records the first rounds that the leader has not sent. It must precede AdmitProposal.
+func (s *Sequencer) SetNextRounds(rounds Rounds) { s.ordinary.nextRound = rounds }
+
+// SetEvidenceRounds records the oldest lease round whose evidence the next entry may count, and the confirmation that its interval covers.
+func (s *Sequencer) SetEvidenceRounds(rounds Rounds) { s.ordinary.evidenceRound = rounds }
+
+func (q *callerQueue) hasReadyProposal(evidenceRound Rounds) bool {
+	return len(q.proposals) > 0 && evidenceRound.hasReachedEither(q.proposals[0].firstRound)
 }
 
 // getSingleBacklog returns the weight of the single writes, or 0 if all of them wait for a round.

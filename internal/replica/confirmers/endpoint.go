@@ -8,6 +8,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"slices"
 	"sync"
 	"time"
 	"unsafe"
@@ -53,6 +54,9 @@ type Endpoint struct {
 	outbound requestSender
 	// result is the last one that Waiters has received.
 	result confirmation.Result
+	// onAnswered is started once result reaches the first of watchedRounds, which ascend.
+	watchedRounds []uint64
+	onAnswered    func()
 	// timer is a timerfd that expires at timerDeadline, or -1 once the loop has stopped. A timer of Go would wake a second thread.
 	timer         int
 	timerDeadline time.Duration
@@ -151,6 +155,25 @@ func (e *Endpoint) joinRound() uint64 {
 	return round
 }
 
+// JoinRoundAndNotify returns the first round that can serve a write which has arrived, and runs onAnswered in a goroutine after its reply.
+func (e *Endpoint) JoinRoundAndNotify(onAnswered func()) uint64 {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	round := e.asker.JoinRound()
+	if !slices.Contains(e.watchedRounds, round) {
+		e.watchedRounds, e.onAnswered = append(e.watchedRounds, round), onAnswered
+	}
+	e.flushRequests(e.readClock())
+	return round
+}
+
+// GetResult returns what the latest replies have established.
+func (e *Endpoint) GetResult() confirmation.Result {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.result
+}
+
 // flushRequests needs the mutex.
 func (e *Endpoint) flushRequests(now time.Duration) {
 	result, nextFlushAt := e.result, now+silenceTimeout
@@ -160,6 +183,10 @@ func (e *Endpoint) flushRequests(now time.Duration) {
 	if result != e.result {
 		e.result = result
 		e.options.Waiters.SetConfirmation(result)
+	}
+	if len(e.watchedRounds) > 0 && e.watchedRounds[0] <= result.Round {
+		e.watchedRounds = slices.DeleteFunc(e.watchedRounds, func(round uint64) bool { return round <= result.Round })
+		go e.onAnswered()
 	}
 	// A timer that expires too early is left alone, which saves a system call in most rounds.
 	if e.timer >= 0 && (e.timerDeadline == 0 || nextFlushAt < e.timerDeadline) {

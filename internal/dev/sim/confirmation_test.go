@@ -1,0 +1,295 @@
+//go:build integration
+
+package sim
+
+import (
+	"fmt"
+	"math"
+	"testing"
+	"testing/cryptotest"
+	"time"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/protocol"
+	"polaris.example/grantd/internal/protocol/clock"
+	"polaris.example/grantd/internal/protocol/confirmation"
+	"polaris.example/grantd/internal/state/queries"
+	"polaris.example/grantd/internal/storage"
+	"polaris.example/grantd/internal/wire"
+)
+
+// maxConfirmedLatency is far below the shortest round trip between two sites.
+const maxConfirmedLatency = 10 * time.Millisecond
+
+// getConfirmedOptions returns six voters, and the check replica a3, with the settings of `init --confirmer-count`.
+func getConfirmedOptions(seed uint64, confirmerCount int) Options {
+	return Options{
+		Seed: seed, VoterCount: 6, CheckReplicaCount: 1, ConfirmerCount: confirmerCount,
+		MayFreeze: true, CallersMayFreeze: true, MayRestoreSnapshots: true,
+	}
+}
+
+// measureLongestCheck requires that every check of productionQuery at m is allowed for duration.
+func measureLongestCheck(s scenario, m *machine, duration time.Duration) (longest time.Duration) {
+	for end := s.now + duration; s.now < end; s.runFor(2 * time.Millisecond) {
+		sentAt := s.now
+		s.clients.sendCheck(m, productionQuery, drawElement(s.cluster, []checkMode{modeUnary, modeStream}), func(check protocol.Check) {
+			longest = max(longest, s.now-sentAt)
+			s.expectAllowed(m, check)
+		})
+	}
+	s.runFor(500 * time.Millisecond)
+	return longest
+}
+
+// startConfirmedBatch returns checks that have arrived at m, and that reply has confirmed since.
+func startConfirmedBatch(t *testing.T, m *machine, reply confirmation.Reply, checks ...protocol.Check) *protocol.CheckBatch {
+	t.Helper()
+	batch := &protocol.CheckBatch{Caller: newCaller(adminSubject), Checks: append(checks, protocol.Check{Query: productionQuery})}
+	if m.process.node.TryChecks(batch) || !batch.Wait.AwaitsConfirmation() {
+		t.Fatal("the first attempt did not wait for a confirmation")
+	}
+	batch.Wait.JoinConfirmation(1)
+	batch.Wait.ObserveConfirmation(&confirmation.Result{Round: 1, Reply: reply})
+	return batch
+}
+
+func expectQuorumRound(t *testing.T, m *machine, batch *protocol.CheckBatch) {
+	t.Helper()
+	if m.process.node.TryChecks(batch) || batch.Wait.GetRequiredRound(&confirmation.Result{HasConfirmers: true}) == 0 {
+		t.Errorf("the check is %+v, expected a quorum round", batch.Checks[0])
+	}
+}
+
+func expectProofKind(t *testing.T, m *machine, expected pb.ProofStatus_Kind) {
+	t.Helper()
+	if proof := m.getStatus().Proof; proof.Kind != expected {
+		t.Errorf("the proof of %s is %v, expected %v", m.name, proof, expected)
+	}
+}
+
+func TestSiteWithEnoughConfirmersAnswersLocally(t *testing.T) {
+	for confirmerCount, isLocalByNode := range map[int]map[string]bool{
+		1: {"a1": true, "a3": true, "c2": true}, 2: {"a1": true, "a3": true, "c2": false},
+	} {
+		t.Run(fmt.Sprint("confirmer_count=", confirmerCount), func(t *testing.T) {
+			s := newScenario(t, getConfirmedOptions(1, confirmerCount))
+			target := s.requireGrant(s.machines[0], time.Hour)
+			for _, m := range s.getMachines("a1", "a3", "c2") {
+				checkLatency, readLatency := measureLongestCheck(s, m, 300*time.Millisecond), time.Duration(math.MaxInt64)
+				sentAt := s.now
+				s.clients.readGrant(m, target.GrantId, func(bool) { readLatency = s.now - sentAt })
+				s.runFor(time.Second)
+				status, expected := m.getStatus(), isLocalByNode[m.name]
+				if max(checkLatency, readLatency) < maxConfirmedLatency != expected || (status.QuorumCheckCount == 0) != expected ||
+					status.ConfirmedCheckCount > 0 != expected || status.Proof.Kind == pb.ProofStatus_CONFIRMATION != expected {
+					t.Errorf("%s: checks took %v and a read %v, with %d quorum checks and the proof %v; expected local answers: %t",
+						m.name, checkLatency, readLatency, status.QuorumCheckCount, status.Proof, expected)
+				}
+			}
+		})
+	}
+}
+
+func TestFaultyConfirmerFailsNoCheck(t *testing.T) {
+	for name, inject := range map[string]func(*machine) func(){
+		"freeze":    freezeMachine,
+		"kill":      func(m *machine) func() { m.killProcess(); return m.startProcess },
+		"isolation": func(m *machine) func() { return partitionNetwork(m, 1, false) },
+		"no lease":  pauseReplicaAlone,
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t, getConfirmedOptions(1, 1))
+			s.requireGrant(s.machines[0], time.Hour)
+			for _, step := range []struct {
+				faulty, asking string
+				expectedKind   pb.ProofStatus_Kind
+				maxLatency     time.Duration
+			}{
+				{"a2", "a1", pb.ProofStatus_CONFIRMATION, maxConfirmedLatency},
+				{"a3", "a1", pb.ProofStatus_CONFIRMATION, maxConfirmedLatency},
+				{"c2", "c1", pb.ProofStatus_QUORUM_ROUND, 75*time.Millisecond + 70*time.Millisecond},
+			} {
+				asking, repair := s.getMachine(step.asking), inject(s.getMachine(step.faulty))
+				if latency := measureLongestCheck(s, asking, time.Second); latency > step.maxLatency {
+					t.Errorf("without %s, a check at %s took %v, expected at most %v", step.faulty, step.asking, latency, step.maxLatency)
+				}
+				expectProofKind(t, asking, step.expectedKind)
+				repair()
+				s.runFor(3 * time.Second)
+				expectProofKind(t, asking, pb.ProofStatus_CONFIRMATION)
+			}
+		})
+	}
+}
+
+func TestQuorumConsistencyIgnoresConfirmers(t *testing.T) {
+	s := newScenario(t, getConfirmedOptions(1, 1))
+	m, reply := s.getMachine("c1"), s.getMachine("c2").process.node.ConfirmRequest()
+	batch := startConfirmedBatch(t, m, reply, protocol.Check{Query: productionQuery, Quorum: true})
+	if m.process.node.TryChecks(batch); batch.Checks[0].Decided || !batch.Checks[1].Decided {
+		t.Errorf("the checks are decided: %t and %t, expected only the second", batch.Checks[0].Decided, batch.Checks[1].Decided)
+	}
+	expectQuorumRound(t, m, batch)
+}
+
+func TestUnsuitableConfirmationCostsAQuorumRound(t *testing.T) {
+	s := newScenario(t, getConfirmedOptions(1, 1))
+	for name, change := range map[string]func(*confirmation.Reply){
+		"unapplied index": func(reply *confirmation.Reply) { reply.ReadIndex += 100 },
+		"other history":   func(reply *confirmation.Reply) { reply.HistoryID++ },
+		"distant time":    func(reply *confirmation.Reply) { reply.Interval = reply.Interval.Advance(time.Second, time.Second) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			m, reply := s.getMachine("c1"), s.getMachine("c2").process.node.ConfirmRequest()
+			change(&reply)
+			expectQuorumRound(t, m, startConfirmedBatch(t, m, reply))
+		})
+	}
+}
+
+func TestConfirmationNeedsTheLeasesOfBothMachines(t *testing.T) {
+	s := newScenario(t, getConfirmedOptions(1, 1))
+	m := s.getMachine("c1")
+	remaining, reply := m.getStatus().LeaseRemaining.AsDuration(), s.getMachine("c2").process.node.ConfirmRequest()
+	reply.Interval = reply.Interval.Advance(remaining, remaining)
+	batch, now := startConfirmedBatch(t, m, reply), m.readClocks()
+	m.process.onClockRead = func() clock.Reading {
+		return clock.Reading{Host: now.Host + remaining, Counter: now.Counter + remaining}
+	}
+	defer func() { m.process.onClockRead = nil }()
+	if reply := m.process.node.ConfirmRequest(); !reply.IsRefusal() {
+		t.Errorf("after the end of its lease, a confirmer replied %+v, expected a refusal", reply)
+	}
+	expectQuorumRound(t, m, batch)
+}
+
+// The asking replica has applied a revoke and not reported it. If it is a memory image, it may have forgotten that report.
+func TestConfirmedCheckReadsAtTheReportOfItsConfirmer(t *testing.T) {
+	s := newScenario(t, getConfirmedOptions(1, 1))
+	asking := s.getLeader()
+	target, p := s.requireGrant(asking, time.Hour), asking.process
+	p.renewRights(newCaller(adminSubject))
+	// These have the state before the report of each index, and the reply between its report and its release.
+	unreportedByIndex, replyByIndex := map[uint64]checkProcess{}, map[uint64]confirmation.Reply{}
+	p.node.ShareViews(func(view *protocol.View) {
+		p.child.source = view
+		if p.child.shared, p.child.failure = view.Share(); view.ReadIndex < view.AppliedIndex {
+			unreportedByIndex[view.AppliedIndex] = p.child
+		} else if view.ReleasedIndex < view.ReadIndex {
+			replyByIndex[view.ReadIndex] = p.node.ConfirmRequest()
+		}
+	})
+	index := s.requireWrite(asking, newRevokeWrite(s.newOperationID(), target.GrantId)).Index
+	unreported, reply := unreportedByIndex[index], replyByIndex[index]
+	if unreported.source == nil || reply.IsRefusal() {
+		t.Fatal("the leader did not apply, report and release the revoke in separate steps")
+	}
+	batch := startConfirmedBatch(t, asking, reply)
+	if unreported.shared.TryChecks(batch, p.child.rightsBySubject[adminSubject], unreported.source.CheckIndex, p.readClocks, p.child.counts) {
+		t.Errorf("the check is %+v, expected a wait for the release", batch.Checks[0])
+	}
+}
+
+// hideImageFromAllButConfirmations drops every envelope of the image's machine, so that no link counter exposes it.
+func hideImageFromAllButConfirmations(r *imageRun) {
+	r.network.intercept = func(path link, _ *wire.Envelope) bool { return path.from == r.imageName || path.to == r.imageName }
+	r.getMachine(r.imageName).process.paused = true
+	r.runFor(40 * time.Millisecond)
+}
+
+func TestConfirmerExposesAnImageWithinItsLease(t *testing.T) {
+	for _, voterCount := range []int{5, 6} {
+		for _, imageName := range []string{"a1", "a3"} {
+			t.Run(fmt.Sprint(voterCount, " voters, ", imageName), func(t *testing.T) {
+				options := getConfirmedOptions(1, 1)
+				options.VoterCount = voterCount
+				r := startImageRun(t, options, imageName, func(scenario) {})
+				r.requireRevoke(r.getLeader(), r.target)
+				hideImageFromAllButConfirmations(r)
+				r.resumeUnderLoad(true, modeUnary, modeStream)
+			})
+		}
+	}
+}
+
+func TestImageCountsNoReplyToAConfirmationThatItHasForgotten(t *testing.T) {
+	r := startImageRun(t, getConfirmedOptions(1, 1), "c1", func(scenario) {})
+	var replies []confirmationReply
+	r.network.observeConfirmation = func(path link, reply confirmationReply) {
+		if path.to == "c1" {
+			replies = append(replies, reply)
+		}
+	}
+	for range 5 {
+		r.checkAndWait(r.getMachine("c1"), productionQuery, modeUnary)
+	}
+	r.network.observeConfirmation = nil
+	r.requireRevoke(r.getLeader(), r.target)
+	hideImageFromAllButConfirmations(r)
+	r.network.partitionMachines(r.getMachines("c1"), r.listPeers())
+	for delay := time.Duration(0); delay < 100*time.Millisecond; delay += time.Millisecond {
+		r.scheduleEvent(delay, func() {
+			for _, reply := range replies {
+				r.getMachine("c1").process.confirmations.receiveReply("c2", reply)
+			}
+		})
+	}
+	r.resumeUnderLoad(false, modeUnary, modeStream)
+}
+
+func TestConfirmerSuppliesTheTimeAfterAShortFreeze(t *testing.T) {
+	s := newScenario(t, getConfirmedOptions(1, 1))
+	leader := s.getLeader()
+	p := leader.process
+	s.network.intercept = func(path link, envelope *wire.Envelope) bool {
+		return path.to == leader.name && envelope.GetLeaseReply() != nil
+	}
+	s.runFor(50 * time.Millisecond)
+	thaw := freezeMachine(leader)
+	s.runFor(80 * time.Millisecond)
+	thaw()
+
+	sentAt, latestByCall := s.getTrueTime(), map[string]model.Time{}
+	s.clients.sendCheck(leader, productionQuery, modeUnary, func(check protocol.Check) { latestByCall["check"] = check.Interval.Latest })
+	read := &protocol.Read{Caller: newCaller(adminSubject), Query: func(_ *queries.Reader, interval model.Interval) error {
+		latestByCall["read"] = interval.Latest
+		return nil
+	}}
+	p.runCall(&call{wait: &read.Wait, attempt: func() bool { return p.node.TryRead(read) }})
+	lastIndex, _ := p.disk.LastIndex()
+	s.clients.sendWrite(leader, adminSubject, newGrantWrite(s.newOperationID(), productionQuery, time.Hour), ignoreWrite)
+	s.runFor(maxConfirmedLatency)
+	if newIndex, _ := p.disk.LastIndex(); newIndex > lastIndex {
+		entries, _ := p.disk.Entries(newIndex, newIndex+1, math.MaxUint64)
+		record, _ := storage.DecodeEntryData(entries[0])
+		latestByCall["write"] = model.Time(record.GetClock().GetLatestUnixNanos())
+	}
+	s.network.intercept = nil
+	for _, name := range []string{"check", "read", "write"} {
+		if latestByCall[name] < sentAt {
+			t.Errorf("the upper bound of a %s is %v before its start", name, sentAt.Sub(latestByCall[name]))
+		}
+	}
+}
+
+func TestConfirmedGrantTakesAsLongAsARevoke(t *testing.T) {
+	s := newScenario(t, getConfirmedOptions(1, 1))
+	leader, startedAt := s.getLeader(), s.now
+	target := s.requireGrant(leader, time.Hour)
+	grantLatency := s.now - startedAt
+	s.requireRevoke(leader, target)
+	if revokeLatency := s.now - startedAt - grantLatency; grantLatency > revokeLatency+maxConfirmedLatency {
+		t.Errorf("a grant took %v and a revoke %v, expected no round between sites more", grantLatency, revokeLatency)
+	}
+}
+
+func TestSeedsWithConfirmers(t *testing.T) {
+	for seed := firstExtendedSeed + *firstSeed; seed < firstExtendedSeed+*firstSeed+*seedCount; seed++ {
+		cryptotest.SetGlobalRandom(t, seed)
+		if _, err := RunWithConfirmers(seed, nil); err != nil {
+			t.Errorf("seed %d failed; replay it with -run TestSeeds$ -confirmers -first-seed %d -seed-count 1:\n%v", seed, seed, err)
+		}
+	}
+}
