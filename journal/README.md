@@ -54,6 +54,8 @@ The [glossary](../docs/glossary.md) defines the terms. An entry's figures, names
 |  | [check-plane-review](bugs/check-plane-review.md) | What did an independent review of the event loops, the check process and the group search find? |
 |  | [isolation-review](bugs/isolation-review.md) | Which floods of cheap requests let one caller stop the others? |
 | Clients and transports | [sdk-failover](decisions/sdk-failover.md) | How does the SDK batch checks and leave a silent replica? |
+|  | [other-languages](decisions/other-languages.md) | What must an SDK do that the agent cannot, and what does it cost? |
+|  | [other-systems](decisions/other-systems.md) | Which code runs on macOS and Windows, and what does the test server replace? |
 |  | [sdk-overload](decisions/sdk-overload.md) | How does the SDK avoid prolonging an overload? |
 |  | [unary-grpc](decisions/unary-grpc.md) | How do unary gRPC checks avoid grpc-go, and what does a check cost an agent? |
 |  | [sdk-cpu](measurements/sdk-cpu.md) | What does a check cost the SDK, and what is the least that it could? |

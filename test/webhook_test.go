@@ -31,6 +31,15 @@ type webhookReceiver struct {
 	counts   map[string]int
 }
 
+func newWebhookReceiver(t *testing.T) *webhookReceiver {
+	return &webhookReceiver{
+		t:        t,
+		verifier: requireValue(standardwebhooks.NewWebhook(webhookSecret))(t),
+		status:   http.StatusOK,
+		counts:   map[string]int{},
+	}
+}
+
 func (r *webhookReceiver) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	body, err := io.ReadAll(request.Body)
 	if err != nil {
@@ -113,12 +122,7 @@ func TestSlowWebhookGetsEachMessageOnceAndBreakGlassFirst(t *testing.T) {
 }
 
 func TestWebhookIsDeliveredOnceAcrossAnOutageAndALeaderChange(t *testing.T) {
-	receiver := &webhookReceiver{
-		t:        t,
-		verifier: requireValue(standardwebhooks.NewWebhook(webhookSecret))(t),
-		status:   http.StatusOK,
-		counts:   map[string]int{},
-	}
+	receiver := newWebhookReceiver(t)
 	cluster, waitUntilNotified := startWebhookCluster(t, receiver)
 	requester := newCommandLine(t, cluster, "user:alice")
 	delivered := requester.requireRequest("request", "orders", "<!channel>").RequestId
@@ -140,5 +144,30 @@ func TestWebhookIsDeliveredOnceAcrossAnOutageAndALeaderChange(t *testing.T) {
 	waitUntilNotified(later)
 	for id, expected := range map[string]int{delivered: 1, delayed: 1, canceled: 0, later: 1} {
 		testutil.RequireEqual(t, "deliveries of "+id, receiver.getCount(id, http.StatusOK), expected)
+	}
+}
+
+func TestWebhookReportsOutcomesOnceAcrossALeaderChange(t *testing.T) {
+	harness.RunInParallel(t)
+	receiver := newWebhookReceiver(t)
+	cluster, waitUntilNotified := startWebhookCluster(t, receiver)
+	requester, approver := newCommandLine(t, cluster, "user:alice"), newCommandLine(t, cluster, "user:bob")
+	approved := requester.requireRequest("request", "orders", "incident").RequestId
+	waitUntilNotified(approved)
+
+	receiver.setStatus(http.StatusServiceUnavailable)
+	approver.requireOutput("approve", approved)
+	denied := requester.requireRequest("request", "orders", "curiosity").RequestId
+	approver.requireOutput("deny", denied)
+	harness.RequireNoError(t, cluster.Kill(harness.NewContext(t), requireValue(cluster.GetLeader(harness.NewContext(t)))(t)))
+	receiver.setStatus(http.StatusOK)
+	for _, id := range []string{approved, denied} {
+		harness.WaitUntil(t, func() error {
+			if requester.requireRequest("requests", "get", id).OutcomeNotifiedAt == nil {
+				return fmt.Errorf("request %s has no outcome_notified_at", id)
+			}
+			return nil
+		})
+		testutil.RequireEqual(t, "deliveries of the outcome of "+id, receiver.getCount(id+"_outcome", http.StatusOK), 1)
 	}
 }

@@ -662,6 +662,8 @@ type AccessRequest struct {
 	ExtensionRequestId string `protobuf:"bytes,26,opt,name=extension_request_id,json=extensionRequestId,proto3" json:"extension_request_id,omitempty"`
 	// When the delivery of the webhook was recorded.
 	NotifiedAt *timestamppb.Timestamp `protobuf:"bytes,27,opt,name=notified_at,json=notifiedAt,proto3" json:"notified_at,omitempty"`
+	// When the delivery of the webhook's message about the outcome was recorded.
+	OutcomeNotifiedAt *timestamppb.Timestamp `protobuf:"bytes,40,opt,name=outcome_notified_at,json=outcomeNotifiedAt,proto3" json:"outcome_notified_at,omitempty"`
 	// In a read of a pending request: the end of the requester's membership, if an approval now would give less than ttl.
 	MembershipExpiresAt *timestamppb.Timestamp `protobuf:"bytes,28,opt,name=membership_expires_at,json=membershipExpiresAt,proto3" json:"membership_expires_at,omitempty"`
 	// The memberships that lead from the requester to stored_group, lowest first. If one is removed, another path replaces them,
@@ -865,6 +867,13 @@ func (x *AccessRequest) GetExtensionRequestId() string {
 func (x *AccessRequest) GetNotifiedAt() *timestamppb.Timestamp {
 	if x != nil {
 		return x.NotifiedAt
+	}
+	return nil
+}
+
+func (x *AccessRequest) GetOutcomeNotifiedAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.OutcomeNotifiedAt
 	}
 	return nil
 }
@@ -1262,9 +1271,11 @@ func (x *RequestAccessRequest) GetMaxAccess() []*ResourceAccess {
 }
 
 type RecordNotificationRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	OperationId   string                 `protobuf:"bytes,1,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
-	RequestId     string                 `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	OperationId string                 `protobuf:"bytes,1,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
+	RequestId   string                 `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// The delivered message is the one about the outcome of the request. Needs cluster format 5.
+	Outcome       bool `protobuf:"varint,3,opt,name=outcome,proto3" json:"outcome,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1311,6 +1322,13 @@ func (x *RecordNotificationRequest) GetRequestId() string {
 		return x.RequestId
 	}
 	return ""
+}
+
+func (x *RecordNotificationRequest) GetOutcome() bool {
+	if x != nil {
+		return x.Outcome
+	}
+	return false
 }
 
 // ReviewRequest approves, denies or cancels an access request.
@@ -1896,8 +1914,7 @@ const file_grantd_v1_elevation_proto_rawDesc = "" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12N\n" +
 	"\x15credential_expires_at\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x13credentialExpiresAt\x12-\n" +
 	"\x12certificate_serial\x18\x03 \x01(\tR\x11certificateSerial\x12<\n" +
-	"\x1aauthority_key_fingerprints\x18\x04 \x03(\fR\x18authorityKeyFingerprints\"\xed\n" +
-	"\n" +
+	"\x1aauthority_key_fingerprints\x18\x04 \x03(\fR\x18authorityKeyFingerprints\"\xb9\v\n" +
 	"\rAccessRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x124\n" +
@@ -1928,7 +1945,8 @@ const file_grantd_v1_elevation_proto_rawDesc = "" +
 	"\x13extended_request_id\x18\x19 \x01(\tR\x11extendedRequestId\x120\n" +
 	"\x14extension_request_id\x18\x1a \x01(\tR\x12extensionRequestId\x12;\n" +
 	"\vnotified_at\x18\x1b \x01(\v2\x1a.google.protobuf.TimestampR\n" +
-	"notifiedAt\x12N\n" +
+	"notifiedAt\x12J\n" +
+	"\x13outcome_notified_at\x18( \x01(\v2\x1a.google.protobuf.TimestampR\x11outcomeNotifiedAt\x12N\n" +
 	"\x15membership_expires_at\x18\x1c \x01(\v2\x1a.google.protobuf.TimestampR\x13membershipExpiresAt\x12%\n" +
 	"\x0emembership_ids\x18\x1d \x03(\tR\rmembershipIds\"\xa6\x01\n" +
 	"\x05State\x12\x15\n" +
@@ -1977,11 +1995,12 @@ const file_grantd_v1_elevation_proto_rawDesc = "" +
 	"allActions\x128\n" +
 	"\n" +
 	"max_access\x18\n" +
-	" \x03(\v2\x19.grantd.v1.ResourceAccessR\tmaxAccess\"]\n" +
+	" \x03(\v2\x19.grantd.v1.ResourceAccessR\tmaxAccess\"w\n" +
 	"\x19RecordNotificationRequest\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x02 \x01(\tR\trequestId\"i\n" +
+	"request_id\x18\x02 \x01(\tR\trequestId\x12\x18\n" +
+	"\aoutcome\x18\x03 \x01(\bR\aoutcome\"i\n" +
 	"\rReviewRequest\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12\x1d\n" +
 	"\n" +
@@ -2095,25 +2114,26 @@ var file_grantd_v1_elevation_proto_depIdxs = []int32{
 	25, // 14: grantd.v1.AccessRequest.expires_at:type_name -> google.protobuf.Timestamp
 	4,  // 15: grantd.v1.AccessRequest.additional_resources:type_name -> grantd.v1.ResourceAccess
 	25, // 16: grantd.v1.AccessRequest.notified_at:type_name -> google.protobuf.Timestamp
-	25, // 17: grantd.v1.AccessRequest.membership_expires_at:type_name -> google.protobuf.Timestamp
-	25, // 18: grantd.v1.Review.time:type_name -> google.protobuf.Timestamp
-	5,  // 19: grantd.v1.CreateEntitlementRequest.entitlement:type_name -> grantd.v1.Entitlement
-	5,  // 20: grantd.v1.UpdateEntitlementRequest.entitlement:type_name -> grantd.v1.Entitlement
-	24, // 21: grantd.v1.RequestAccessRequest.ttl:type_name -> google.protobuf.Duration
-	4,  // 22: grantd.v1.RequestAccessRequest.max_access:type_name -> grantd.v1.ResourceAccess
-	1,  // 23: grantd.v1.ListEntitlementsRequest.scope:type_name -> grantd.v1.ListEntitlementsRequest.Scope
-	5,  // 24: grantd.v1.ListEntitlementsResponse.entitlements:type_name -> grantd.v1.Entitlement
-	23, // 25: grantd.v1.ListEntitlementsResponse.refusals:type_name -> grantd.v1.ListEntitlementsResponse.RefusalsEntry
-	7,  // 26: grantd.v1.GetRequestResponse.request:type_name -> grantd.v1.AccessRequest
-	2,  // 27: grantd.v1.ListRequestsRequest.scope:type_name -> grantd.v1.ListRequestsRequest.Scope
-	7,  // 28: grantd.v1.ListRequestsResponse.requests:type_name -> grantd.v1.AccessRequest
-	25, // 29: grantd.v1.WhoAmIResponse.credential_expires_at:type_name -> google.protobuf.Timestamp
-	25, // 30: grantd.v1.WhoAmIResponse.time_floor:type_name -> google.protobuf.Timestamp
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	25, // 17: grantd.v1.AccessRequest.outcome_notified_at:type_name -> google.protobuf.Timestamp
+	25, // 18: grantd.v1.AccessRequest.membership_expires_at:type_name -> google.protobuf.Timestamp
+	25, // 19: grantd.v1.Review.time:type_name -> google.protobuf.Timestamp
+	5,  // 20: grantd.v1.CreateEntitlementRequest.entitlement:type_name -> grantd.v1.Entitlement
+	5,  // 21: grantd.v1.UpdateEntitlementRequest.entitlement:type_name -> grantd.v1.Entitlement
+	24, // 22: grantd.v1.RequestAccessRequest.ttl:type_name -> google.protobuf.Duration
+	4,  // 23: grantd.v1.RequestAccessRequest.max_access:type_name -> grantd.v1.ResourceAccess
+	1,  // 24: grantd.v1.ListEntitlementsRequest.scope:type_name -> grantd.v1.ListEntitlementsRequest.Scope
+	5,  // 25: grantd.v1.ListEntitlementsResponse.entitlements:type_name -> grantd.v1.Entitlement
+	23, // 26: grantd.v1.ListEntitlementsResponse.refusals:type_name -> grantd.v1.ListEntitlementsResponse.RefusalsEntry
+	7,  // 27: grantd.v1.GetRequestResponse.request:type_name -> grantd.v1.AccessRequest
+	2,  // 28: grantd.v1.ListRequestsRequest.scope:type_name -> grantd.v1.ListRequestsRequest.Scope
+	7,  // 29: grantd.v1.ListRequestsResponse.requests:type_name -> grantd.v1.AccessRequest
+	25, // 30: grantd.v1.WhoAmIResponse.credential_expires_at:type_name -> google.protobuf.Timestamp
+	25, // 31: grantd.v1.WhoAmIResponse.time_floor:type_name -> google.protobuf.Timestamp
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_grantd_v1_elevation_proto_init() }

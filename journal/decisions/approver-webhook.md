@@ -46,3 +46,16 @@ Finding a break-glass request takes a scan of the whole queue at each poll. Thro
 Escaping `&`, `<` and `>` stops Slack's `<!channel>` and disguised links, but other services that accept the same JSON have their own markup in `text`.
 So `text` has nothing that a requester wrote, and the rest is in `plain_text` blocks, quoted so that a line break cannot imitate another field.
 The test receiver verifies signatures with the Standard Webhooks library. No message has been sent to Slack itself.
+
+## Outcomes
+
+A channel saw a request, but not that someone had already decided it. The link led to the list of all approvals.
+
+| Option | Result |
+|---|---|
+| Follow the audit log from a replicated cursor | No record announces a timeout, or the end of a pending request whose entitlement is revoked. Rejected. |
+| Enqueue the outcome when the first message is recorded | A request that is decided within the poll interval, or during an outage of the endpoint, would get no message at all. Rejected. |
+| A second listing, which gets the request at its creation | Chosen. The leader finds each outcome from the request's resolved state. |
+
+The scan reads every pending request, so one that finds nothing is followed by a pause of 50 times its duration. That bounds the idle scan at 2% of a core.
+The link leads to a page of the console, not to buttons in the chat, because a relay would approve as itself and not as the person who clicked.

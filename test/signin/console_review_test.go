@@ -131,3 +131,16 @@ func TestCommandsListWhatASubjectHasThroughGroups(t *testing.T) {
 		requireText(t, s.runAsAdmin(t, expandArguments(line)...), name+expectedSuffix)
 	}
 }
+
+func TestRequestPageApprovesAndShowsTheOutcome(t *testing.T) {
+	cluster := harness.GetSharedCluster(t)
+	requester, approver, name := startHTTPSession(t, cluster), startHTTPSession(t, cluster), newUniqueName()
+	requester.runAsAdmin(t, "entitlement", "create", name, "read", "db", "--requester", requester.subject, "--approver", approver.subject)
+	requester.runAs(requester.subject, "request", name, "incident <4711>")
+	path := "requests/" + requester.getLastRequestID()
+	testutil.RequireEqual(t, "the requester has a button", strings.Contains(requester.getPage(path), ">Approve<"), false)
+	requireText(t, approver.getPage(path), "incident <4711>", `action="/console/`+path+`/approve"`, ">Approve<", ">Deny<")
+	approver.openForm(path + "/approve").submitForm("Request approved")
+	requireText(t, requester.getPage(path), `class="badge active"`, "Approved by")
+	testutil.RequireEqual(t, "a decided request has a button", strings.Contains(approver.getPage(path), ">Approve<"), false)
+}

@@ -1,7 +1,7 @@
 // Package testserver serves the API from memory, for an application's tests, on any operating system.
 //
 // It has the transports, the methods, the check code and the state machine of a replica, and replaces only consensus,
-// the clock and authentication. journal/decisions/test-server.md has the alternatives.
+// the clock and authentication. journal/decisions/other-systems.md has the alternatives.
 package testserver
 
 import (

@@ -53,6 +53,15 @@ func showApprovals(p *page) error {
 	return p.renderResult("approvals", requests, nil)
 }
 
+// showRequest is the target of the webhook's links.
+func showRequest(p *page) error {
+	request, err := p.records.getRequest(p.request.PathValue("id"))
+	if err != nil {
+		return err
+	}
+	return p.renderResult("access_request", request, nil)
+}
+
 func listRequestTexts(request *pb.AccessRequest) []string {
 	return append(listBundleTexts(request),
 		request.GetRequestId(), request.GetRequester(), request.GetEntitlementName(), request.GetJustification(), formatName(request.GetState()))

@@ -17,7 +17,8 @@ import (
 )
 
 var pageNames = []string{
-	"access", "action_sets", "approvals", "audit", "cluster", "conditions", "deny_rules", "entitlements", "error", "explain", "form",
+	"access", "access_request",
+	"action_sets", "approvals", "audit", "cluster", "conditions", "deny_rules", "entitlements", "error", "explain", "form",
 	"grants", "group", "groups", "lookup", "request", "sign_in", "subject", "tree",
 }
 

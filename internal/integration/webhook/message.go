@@ -13,6 +13,8 @@ import (
 // maxBlockBytes is within Slack's limit of 3,000 characters for the text of a section.
 const maxBlockBytes = 2900
 
+const pendingType = "request.pending"
+
 // slackEscaper replaces the three characters that start a mention, a link or an entity.
 var slackEscaper = strings.NewReplacer("&", "&amp;", "<", "&lt;", ">", "&gt;")
 
@@ -22,6 +24,8 @@ type message struct {
 	// Text is parsed as markup, in another dialect by each service, so it has nothing that a requester wrote.
 	Text   string  `json:"text"`
 	Blocks []block `json:"blocks"`
+	// URL is the console's page of the request.
+	URL string `json:"url,omitempty"`
 	// Data is the request as the JSON API returns it.
 	Data json.RawMessage `json:"data"`
 }
@@ -37,15 +41,46 @@ type textObject struct {
 	Emoji *bool  `json:"emoji,omitempty"`
 }
 
-func newMessage(request *pb.AccessRequest, approvalsURL string) message {
-	m := message{Type: "request.pending"}
+// isOutcome reports whether the message about request, which is from one of the queues, reports how its wait for approval has ended.
+func isOutcome(request *pb.AccessRequest) bool {
+	return request.ApprovalDeadline != nil && request.State != pb.AccessRequest_PENDING
+}
+
+// getMessageID differs between the two messages about a request, because receivers drop a repeated ID.
+func getMessageID(request *pb.AccessRequest) string {
+	if isOutcome(request) {
+		return request.RequestId + "_outcome"
+	}
+	return request.RequestId
+}
+
+// describeEvent returns the type of the message about request, and the format of its text, which takes the entitlement's name.
+func describeEvent(request *pb.AccessRequest) (messageType, format string) {
+	switch state := request.State; {
+	case !isOutcome(request) && request.BreakGlass:
+		return "request.break_glass", "Break-glass access under `%s` was granted"
+	case !isOutcome(request):
+		return pendingType, "A request under `%s` waits for approval"
+	case request.GrantId != "":
+		return "request.approved", "A request under `%s` was approved"
+	case state == pb.AccessRequest_TIMED_OUT:
+		return "request.timed_out", "A request under `%s` timed out"
+	default:
+		return "request." + strings.ToLower(state.String()), "A request under `%s` was " + strings.ToLower(state.String())
+	}
+}
+
+func newMessage(request *pb.AccessRequest, requestsURL string) message {
+	messageType, format := describeEvent(request)
+	command := "requests get"
+	if messageType == pendingType {
+		command = "approve"
+	}
 	// An entitlement's name has only letters, digits, ".", "_" and "-".
-	m.Text = fmt.Sprintf("A request under `%s` waits for approval: `grantd approve %s`", request.EntitlementName, request.RequestId)
-	if request.BreakGlass {
-		m.Type = "request.break_glass"
-		m.Text = fmt.Sprintf("Break-glass access under `%s` was granted: `grantd requests get %s`", request.EntitlementName, request.RequestId)
-	} else if approvalsURL != "" {
-		m.Text += " or " + slackEscaper.Replace(approvalsURL)
+	m := message{Type: messageType, Text: fmt.Sprintf(format+": `grantd %s %s`", request.EntitlementName, command, request.RequestId)}
+	if requestsURL != "" {
+		m.URL = requestsURL + request.RequestId
+		m.Text += " or " + slackEscaper.Replace(m.URL)
 	}
 	m.Data, _ = protojson.MarshalOptions{UseProtoNames: true}.Marshal(request) // Every string was validated as UTF-8.
 	m.Blocks = []block{{"section", textObject{Type: "mrkdwn", Text: m.Text}}}
@@ -59,6 +94,16 @@ func newMessage(request *pb.AccessRequest, approvalsURL string) message {
 		m.addPlainText("Resource: %q\nActions: %q", part.Resource, part.Actions)
 	}
 	m.addPlainText("Justification: %q", request.Justification)
+	if len(request.Approvals) > 0 {
+		var approvers []string
+		for _, approval := range request.Approvals {
+			approvers = append(approvers, approval.Subject)
+		}
+		m.addPlainText("Approved by: %q", approvers)
+	}
+	if closure := request.Closure; closure != nil {
+		m.addPlainText("Closed by: %q\nReason: %q", closure.Subject, closure.Reason)
+	}
 	return m
 }
 

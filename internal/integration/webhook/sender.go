@@ -1,4 +1,4 @@
-// Package webhook tells approvers of access requests. The queue is replicated state,
+// Package webhook tells approvers of access requests and their outcomes. The queue is replicated state,
 // and only the leader sends from it. journal/decisions/approver-webhook.md has the alternatives.
 package webhook
 
@@ -33,6 +33,8 @@ const (
 	// maxAttemptsInFlight applies to break-glass and to other messages separately, so neither waits for the other.
 	maxAttemptsInFlight          = 4
 	minRetryDelay, maxRetryDelay = time.Second, time.Minute
+	// A scan for outcomes reads every pending request. One that finds none is followed by a pause of this multiple of its duration.
+	scanPauseFactor = 50
 )
 
 // Replica is the part of *replica.Replica, which documents the methods, that a Sender needs.
@@ -47,10 +49,10 @@ type Options struct {
 	URL string
 	// Secret is the signing key in base64, with or without the prefix "whsec_".
 	Secret string
-	// ApprovalsURL, if set, is the page that each message links to.
-	ApprovalsURL string
-	Node         string
-	Logger       *slog.Logger
+	// RequestsURL, if set, precedes the request's ID in the link of each message.
+	RequestsURL string
+	Node        string
+	Logger      *slog.Logger
 }
 
 // delivery is this node's progress with one request.
@@ -58,6 +60,8 @@ type delivery struct {
 	requestID  string
 	limiter    *limiter
 	isInFlight bool
+	// isOutcome tells which of the request's two messages this is. They are never in flight together.
+	isOutcome bool
 	// isPosted is true once only the recording remains.
 	isPosted    bool
 	backoff     wait.Backoff
@@ -97,6 +101,7 @@ type Sender struct {
 	// Only the goroutine of Run uses these. unfinished is by request ID.
 	unfinished                        map[string]delivery
 	breakGlassLimiter, pendingLimiter limiter
+	nextOutcomeScan                   time.Time
 }
 
 // NewSender fails only for an invalid options.Secret.
@@ -154,6 +159,9 @@ func (s *Sender) startDueAttempts(ctx context.Context) {
 			continue
 		}
 		progress := s.unfinished[request.RequestId]
+		if progress.isOutcome != isOutcome(request) {
+			progress = delivery{isOutcome: isOutcome(request)}
+		}
 		progress.requestID, progress.limiter = request.RequestId, s.getLimiter(request)
 		progress.isInFlight = true
 		progress.limiter.inFlightCount++
@@ -166,11 +174,16 @@ func (s *Sender) attemptDelivery(ctx context.Context, request *pb.AccessRequest,
 	start := time.Now()
 	result := attemptResult{delivery: progress}
 	if !result.isPosted {
-		result.retryAfter, result.err = s.endpoint.postMessage(ctx, request.RequestId, clusterTime, newMessage(request, s.options.ApprovalsURL))
+		result.retryAfter, result.err = s.endpoint.postMessage(
+			ctx,
+			getMessageID(request),
+			clusterTime,
+			newMessage(request, s.options.RequestsURL),
+		)
 		result.isPosted = result.err == nil
 	}
 	if result.isPosted {
-		result.err = s.recordDelivery(ctx, request.RequestId, clusterTime.Add(time.Since(start)))
+		result.err = s.recordDelivery(ctx, progress, clusterTime.Add(time.Since(start)))
 	}
 	return result
 }
@@ -197,16 +210,24 @@ func (s *Sender) readDueRequests(ctx context.Context) (due []*pb.AccessRequest, 
 	ctx, cancel := context.WithTimeout(ctx, replicaTimeout)
 	defer cancel()
 	now := time.Now()
+	isDue, scansOutcomes := func(id string) bool { return s.unfinished[id].isDue(now) }, now.After(s.nextOutcomeScan)
 	err = s.replica.Read(ctx, s.caller, func(reader *queries.Reader, interval model.Interval) (err error) {
 		if interval.Earliest == 0 {
 			return apierror.New(apierror.ClockEvidenceMissing, "the node has no time to sign")
 		}
 		clusterTime = interval.Earliest.ToTime()
 		limit := maxAttemptsInFlight + len(s.unfinished)
-		due, err = reader.ListUnnotifiedRequests(limit, func(id string) bool { return s.unfinished[id].isDue(now) })
+		if due, err = reader.ListUnnotifiedRequests(limit, isDue); err != nil || !scansOutcomes {
+			return err
+		}
+		scanStart := time.Now()
+		outcomes, err := reader.ListUnnotifiedOutcomes(limit, isDue)
+		if due = append(due, outcomes...); len(outcomes) == 0 {
+			s.nextOutcomeScan = time.Now().Add(min(scanPauseFactor*time.Since(scanStart), maxRetryDelay))
+		}
 		return err
 	})
-	if err == nil && len(due) == 0 {
+	if err == nil && len(due) == 0 && scansOutcomes {
 		// A request that was due and is not listed has left the queue.
 		maps.DeleteFunc(s.unfinished, func(_ string, d delivery) bool { return d.isDue(now) })
 	}
@@ -217,18 +238,22 @@ func (s *Sender) readDueRequests(ctx context.Context) (due []*pb.AccessRequest, 
 	return due, clusterTime, err
 }
 
-func (s *Sender) recordDelivery(ctx context.Context, requestID string, clusterTime time.Time) error {
+func (s *Sender) recordDelivery(ctx context.Context, posted delivery, clusterTime time.Time) error {
 	ctx, cancel := context.WithTimeout(ctx, replicaTimeout)
 	defer cancel()
-	err := s.writeNotification(ctx, requestID, clusterTime)
+	err := s.writeNotification(ctx, posted, clusterTime)
 	if admittedTime, needsNewID := apierror.FindAdmittedTime(apierror.From(err)); needsNewID {
-		return s.writeNotification(ctx, requestID, admittedTime)
+		return s.writeNotification(ctx, posted, admittedTime)
 	}
 	return err
 }
 
-func (s *Sender) writeNotification(ctx context.Context, requestID string, operationTime time.Time) error {
-	request := &pb.RecordNotificationRequest{OperationId: operationid.New(operationTime), RequestId: requestID}
+func (s *Sender) writeNotification(ctx context.Context, posted delivery, operationTime time.Time) error {
+	request := &pb.RecordNotificationRequest{
+		OperationId: operationid.New(operationTime),
+		RequestId:   posted.requestID,
+		Outcome:     posted.isOutcome,
+	}
 	results, err := s.replica.Write(ctx, s.caller, []*pb.Write{{Operation: &pb.Write_RecordNotification{RecordNotification: request}}})
 	if err == nil && results[0].GetError() != nil {
 		return apierror.FromProto(results[0].Error)

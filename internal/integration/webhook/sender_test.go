@@ -33,5 +33,5 @@ func TestDeliveryIsRecordedRightAfterADataLoss(t *testing.T) {
 	now := time.Now()
 	sender, err := NewSender(recoveredReplica{minOperationTime: now.Add(5 * time.Minute)}, Options{Secret: strings.Repeat("A", 32)})
 	testutil.RequireNoError(t, err)
-	testutil.RequireNoError(t, sender.recordDelivery(t.Context(), "r_00000000002a0000c0ffee42", now))
+	testutil.RequireNoError(t, sender.recordDelivery(t.Context(), delivery{requestID: "r_00000000002a0000c0ffee42"}, now))
 }

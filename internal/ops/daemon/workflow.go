@@ -50,7 +50,7 @@ func startWebhook(
 	}
 	options := webhook.Options{URL: endpoint, Secret: secret, Node: settings.Node, Logger: logger}
 	if settings.OIDC != nil {
-		options.ApprovalsURL = settings.OIDC.ConsoleURL + console.Path + "approvals"
+		options.RequestsURL = settings.OIDC.ConsoleURL + console.Path + "requests/"
 	}
 	sender, err := webhook.NewSender(replica, options)
 	if err != nil {

@@ -38,6 +38,10 @@ var PendingListing = NewListing(listingByPending, "")
 // Apply fills it whether or not a node has a webhook. An entry is reclaimed with its request.
 var UnnotifiedListing = NewListing(listingOfUnnotified, "")
 
+// UnnotifiedOutcomeListing is the same for the outcomes of the requests that needed approval. It also has the
+// pending ones, because a request can time out or be revoked without a write that names it.
+var UnnotifiedOutcomeListing = NewListing(listingOfUnnotified, "outcome")
+
 // NewListing returns the listing of the records whose attribute kind has value.
 func NewListing(kind ListingKind, value string) Listing {
 	hash := sha256.Sum256(append(make([]byte, 0, 128), value...)) // A constant capacity can be on the stack.

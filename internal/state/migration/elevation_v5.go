@@ -5,6 +5,8 @@ var (
 	MaxAccessIsEnforced = newRule(Format5, "MaxAccessIsEnforced")
 	// ExtensionsRequeueNotifications keeps the undelivered webhook message of break-glass access queued when any request extends it.
 	ExtensionsRequeueNotifications = newRule(Format5, "ExtensionsRequeueNotifications")
+	// OutcomesAreQueued adds a request that waits for approval to the webhook's queue of outcomes.
+	OutcomesAreQueued = newRule(Format5, "OutcomesAreQueued")
 	// AccessEndsWithLastPath applies to a requester that belongs to an entitlement's stored groups. Its access
 	// ends with its last path of memberships to them, and not with the path that it had at the request.
 	AccessEndsWithLastPath = newRule(Format5, "AccessEndsWithLastPath")

@@ -117,3 +117,17 @@ func (r *Reader) ListUnnotifiedRequests(limit int, isDue func(requestID string) 
 	}
 	return requests, r.finishQuery(r.summary.Index, nil)
 }
+
+// ListUnnotifiedOutcomes is ListUnnotifiedRequests for the requests that are no longer pending, and whose outcome has not been delivered.
+func (r *Reader) ListUnnotifiedOutcomes(limit int, isDue func(requestID string) bool) (requests []*pb.AccessRequest, _ error) {
+	for id := range r.view.Listings.MergeListing(r.view.Listings.ListSearchedBuckets(true), keyspace.UnnotifiedOutcomeListing, model.ID{}) {
+		if len(requests) == limit {
+			break
+		}
+		q, exists := r.view.Requests.FindRequest(id)
+		if exists && q.State != pb.AccessRequest_PENDING && q.OutcomeNotifiedAt == nil && isDue(q.RequestId) {
+			requests = append(requests, entity.HideSuspensionReason(q.AccessRequest))
+		}
+	}
+	return requests, r.finishQuery(r.summary.Index, nil)
+}

@@ -18,6 +18,9 @@ func enqueueNotification(e *execution.Context, q entity.Request) {
 	if e.HasRule(migration.NotificationsAreQueued) && q.NeedsNotification() {
 		e.Requests.AddToListing(q, keyspace.UnnotifiedListing)
 	}
+	if q.State == pb.AccessRequest_PENDING && e.HasRule(migration.OutcomesAreQueued) {
+		e.Requests.AddToListing(q, keyspace.UnnotifiedOutcomeListing)
+	}
 }
 
 type recordNotificationOperation struct{ *pb.RecordNotificationRequest }
@@ -32,6 +35,13 @@ func (o recordNotificationOperation) ValidateRequest() *apierror.Error {
 	return failure
 }
 
+func (o recordNotificationOperation) FindFormat5Feature() string {
+	if o.GetOutcome() {
+		return "outcome"
+	}
+	return ""
+}
+
 func (o recordNotificationOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
 	if refusal := e.Authorize(access.RecordNotification, access.Cluster); refusal != nil {
 		return refusal
@@ -43,12 +53,27 @@ func (o recordNotificationOperation) ExecuteWrite(e *execution.Context) *apierro
 			"request %s does not exist, or ended more than %s ago", o.RequestId, model.RetryWindow)
 	}
 	e.Change.RequestId, e.Change.EntitlementId = q.RequestId, q.EntitlementId
+	if o.Outcome {
+		return recordOutcomeNotification(e, q)
+	}
 	e.HasNoEffect = q.NotifiedAt != nil
 	if !e.HasNoEffect {
 		q.NotifiedAt = e.Summary.Floor.ToProto()
 		e.Requests.RemoveFromListing(q, keyspace.UnnotifiedListing)
 		e.Requests.PutRequest(q)
 		requeueExtendedRequest(e, q)
+	}
+	return nil
+}
+
+func recordOutcomeNotification(e *execution.Context, q entity.Request) *apierror.Error {
+	if q.State == pb.AccessRequest_PENDING {
+		return apierror.NewForField(apierror.FailedPrecondition, "outcome", "request %s is still pending", q.RequestId)
+	}
+	if e.HasNoEffect = q.OutcomeNotifiedAt != nil; !e.HasNoEffect {
+		q.OutcomeNotifiedAt = e.Summary.Floor.ToProto()
+		e.Requests.RemoveFromListing(q, keyspace.UnnotifiedOutcomeListing)
+		e.Requests.PutRequest(q)
 	}
 	return nil
 }
