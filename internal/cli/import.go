@@ -14,6 +14,7 @@ import (
 
 	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 	"golang.org/x/term"
 	"google.golang.org/protobuf/encoding/protojson"
 
@@ -30,8 +31,7 @@ type importRun struct {
 	command                                *cobra.Command
 	connection                             *connectionFlags
 	isDryRun, skipsInvalid, prints, isJSON bool
-	timeFormat                             *timeFormatFlags
-	commentRows                            string
+	configureFormat                        func() error
 	maxErrorCount                          int
 
 	importer   importer.Importer
@@ -63,11 +63,7 @@ The exit code is 0 on success, 1 if any row is invalid or refused, and 2 for any
 	flags.BoolVar(&run.isDryRun, "dry-run", false, "validate the rows without contacting a cluster")
 	flags.BoolVar(&run.prints, "print", false, "with --dry-run, print each grant as it is understood, as JSON Lines")
 	flags.BoolVar(&run.skipsInvalid, "skip-invalid", false, "import the valid rows even if others are invalid")
-	run.timeFormat = addTimeFormatFlags(flags)
-	flags.StringVar(&run.commentRows, "comment-rows", "", "the `action` for a CSV row that starts with #, //, -- or ;: skip or import")
-	flags.StringArrayVar(&run.importer.Format.AllowedNames, "allow-name", nil,
-		"accept a `name` that looks like a missing value, such as NULL; repeatable")
-	flags.StringArrayVar(&run.importer.Format.IgnoredColumns, "ignore-column", nil, "ignore the column with this `name`; repeatable")
+	run.configureFormat = addRowFormatFlags(flags, &run.importer.Format)
 	flags.BoolVar(&run.importer.CreateGroups, "create-groups", false, "create the groups that rows name and that do not exist")
 	flags.BoolVar(
 		&run.importer.IncludeRevokedSubjects,
@@ -96,14 +92,29 @@ The exit code is 0 on success, 1 if any row is invalid or refused, and 2 for any
 	return run.command
 }
 
-func (r *importRun) applyFlags() error {
-	format := &r.importer.Format
-	if err := r.timeFormat.configureFormat(format); err != nil {
-		return err
+// addRowFormatFlags adds the flags that describe a file of rows. configureFormat completes format after they are parsed.
+func addRowFormatFlags(flags *pflag.FlagSet, format *importer.Format) (configureFormat func() error) {
+	var commentRows string
+	timeFormat := addTimeFormatFlags(flags)
+	flags.StringVar(&commentRows, "comment-rows", "", "the `action` for a CSV row that starts with #, //, -- or ;: skip or import")
+	flags.StringArrayVar(&format.AllowedNames, "allow-name", nil,
+		"accept a `name` that looks like a missing value, such as NULL; repeatable")
+	flags.StringArrayVar(&format.IgnoredColumns, "ignore-column", nil, "ignore the column with this `name`; repeatable")
+	return func() error {
+		if err := timeFormat.configureFormat(format); err != nil {
+			return err
+		}
+		format.CommentRows = importer.CommentRows(commentRows)
+		if commentRows != "" && format.CommentRows != importer.SkipCommentRows && format.CommentRows != importer.ImportCommentRows {
+			return fmt.Errorf("--comment-rows is %q, expected %q or %q", commentRows, importer.SkipCommentRows, importer.ImportCommentRows)
+		}
+		return nil
 	}
-	format.CommentRows = importer.CommentRows(r.commentRows)
-	if r.commentRows != "" && format.CommentRows != importer.SkipCommentRows && format.CommentRows != importer.ImportCommentRows {
-		return fmt.Errorf("--comment-rows is %q, expected %q or %q", r.commentRows, importer.SkipCommentRows, importer.ImportCommentRows)
+}
+
+func (r *importRun) applyFlags() error {
+	if err := r.configureFormat(); err != nil {
+		return err
 	}
 	if r.prints && !r.isDryRun {
 		return errors.New("--print requires --dry-run")

@@ -36,12 +36,12 @@ POST /test/advance-time with {"duration": "900s"} moves the server's time forwar
 	)
 	grpcAddress := flags.String("grpc-listen", loopbackHost+":0", "the `HOST:PORT` of the gRPC API")
 	seedPath := flags.String("seed", "", "start with the writes in `FILE`: JSON Lines as for batch, or *.csv as for import")
-	timeFormat := addTimeFormatFlags(flags)
+	var format importer.Format
+	configureFormat := addRowFormatFlags(flags, &format)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		ctx, stop := withStopSignals(command)
 		defer stop()
-		var format importer.Format
-		if err := timeFormat.configureFormat(&format); err != nil {
+		if err := configureFormat(); err != nil {
 			return err
 		}
 		httpListener, err := listenForTests(ctx, "--listen", *httpAddress)

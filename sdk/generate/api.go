@@ -30,6 +30,16 @@ type schema struct {
 	IsInRequest bool   `json:"-"`
 }
 
+// UnmarshalJSON also accepts the schema "true", which admits any value.
+func (s *schema) UnmarshalJSON(content []byte) error {
+	if string(content) == "true" {
+		s.Type = "any"
+		return nil
+	}
+	type plainSchema schema
+	return json.Unmarshal(content, (*plainSchema)(s))
+}
+
 // IsRequired reports whether every value of s has the property fieldName.
 func (s *schema) IsRequired(fieldName string) bool { return slices.Contains(s.Required, fieldName) }
 

@@ -13,18 +13,18 @@ type typeNames map[string]string
 var (
 	pythonTypes = typeNames{
 		"string": "str", "boolean": "bool", "number": "float", "integer": "int", "long": "str", "timestamp": "str", "duration": "str",
-		"array": "list[%s]", "map": "dict[str, %s]", "object": "dict[str, Any]",
+		"array": "list[%s]", "map": "dict[str, %s]", "any": "Any",
 		"input long": "int | str", "input timestamp": "datetime | str", "input duration": "timedelta | str",
 	}
 	typeScriptTypes = typeNames{
 		"string": "string", "boolean": "boolean", "number": "number", "integer": "number", "long": "string", "timestamp": "string",
-		"duration": "`${number}s`", "array": "Array<%s>", "map": "Record<string, %s>", "object": "Record<string, unknown>",
+		"duration": "`${number}s`", "array": "Array<%s>", "map": "Record<string, %s>", "any": "unknown",
 		"input timestamp": "Date | string",
 	}
 	javaTypes = typeNames{
 		"string": "String", "boolean": "Boolean", "number": "Double", "integer": "Long", "long": "Long", "timestamp": "java.time.Instant",
 		"duration": "java.time.Duration", "array": "java.util.List<%s>", "map": "java.util.Map<String, %s>",
-		"object": "java.util.Map<String, Object>",
+		"any": "Object",
 	}
 	javaPrimitiveTypes = map[string]string{"Boolean": "boolean", "Double": "double", "Long": "long"}
 	// javaDefaultValues are those of unset fields, by kind. That of any other kind is null.

@@ -17,17 +17,17 @@ import (
 //go:embed *.tmpl
 var templateFiles embed.FS
 
-const javaDirectory = "../java/src/main/java/grantd/"
+const documentPath, javaDirectory = "../../api/openapi.json", "java/src/main/java/grantd/"
 
 func main() {
-	if err := generateFiles(); err != nil {
+	if err := generateFiles(".."); err != nil {
 		fmt.Fprintln(os.Stderr, err)
 		os.Exit(1)
 	}
 }
 
-func generateFiles() error {
-	model, err := loadAPI("../../api/openapi.json")
+func generateFiles(outputDirectory string) error {
+	model, err := loadAPI(documentPath)
 	if err != nil {
 		return err
 	}
@@ -36,15 +36,16 @@ func generateFiles() error {
 		return err
 	}
 	writeFile := func(path, templateName string, data any) {
+		path = filepath.Join(outputDirectory, path)
 		var content bytes.Buffer
 		err = errors.Join(err, templates.ExecuteTemplate(&content, templateName, data), os.MkdirAll(filepath.Dir(path), 0o755),
 			os.WriteFile(path, content.Bytes(), 0o644))
 	}
-	err = os.RemoveAll(javaDirectory + "messages")
-	writeFile("../python/grantd/messages.py", "python messages", model)
-	writeFile("../python/grantd/_methods.py", "python methods", model)
-	writeFile("../typescript/src/messages.ts", "typescript messages", model)
-	writeFile("../typescript/src/methods.ts", "typescript methods", model)
+	err = os.RemoveAll(filepath.Join(outputDirectory, javaDirectory, "messages"))
+	writeFile("python/grantd/messages.py", "python messages", model)
+	writeFile("python/grantd/_methods.py", "python methods", model)
+	writeFile("typescript/src/messages.ts", "typescript messages", model)
+	writeFile("typescript/src/methods.ts", "typescript methods", model)
 	writeFile(javaDirectory+"Methods.java", "java methods", model)
 	for _, named := range model.Types {
 		writeFile(javaDirectory+"messages/"+named.Name+".java", "java message", named)

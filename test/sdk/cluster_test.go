@@ -47,6 +47,7 @@ func TestPackages(t *testing.T) {
 			f.sdk = f.newClient(string(f.agentSocket))
 
 			t.Run("denials and refusals differ", f.testDenialsAndRefusals)
+			t.Run("conditions and deny rules apply", func(t *testing.T) { requirePolicyEnforcement(t, f.sdk, l.name) })
 			t.Run("iterators follow pages", f.testPages)
 			t.Run("a dropped reply creates one grant", f.testDroppedReply)
 			t.Run("an unknown outcome has its IDs", f.testUnknownOutcome)
@@ -103,6 +104,27 @@ func (f *fixture) testDenialsAndRefusals(t *testing.T) {
 	f.sdk.requireResult(t, "get_status", &pb.GetStatusRequest{}, &pb.GetStatusResponse{})
 }
 
+// requirePolicyEnforcement uses name for a condition, a deny rule and a resource.
+func requirePolicyEnforcement(t *testing.T, sdk sdkClient, name string) {
+	type object = map[string]any
+	const expression = `context.mfa && context.device.score >= 3 && "ops" in context.tags`
+	sdk.requireResult(t, "put_condition", object{"name": name, "expression": expression}, nil)
+	grant := newGrantRequest(t, name)
+	grant.Condition = name
+	sdk.requireResult(t, "grant", grant, nil)
+	check := object{"subject": t.Name(), "action": "read", "resource": name}
+	sdk.requireError(t, "require_access", check, "Denied", "CONTEXT_MISSING")
+	device := object{"score": 2.5}
+	check["context"] = object{"mfa": true, "device": device, "tags": []string{"ops"}}
+	sdk.requireError(t, "require_access", check, "Denied", "CONDITION_FAILED")
+	device["score"] = 3
+	sdk.requireResult(t, "require_access", check, nil)
+	sdk.requireResult(t, "put_deny_rule", object{"name": name, "actions": []string{"read"}, "resource": name, "ttl": "60s"}, nil)
+	sdk.requireError(t, "require_access", check, "Denied", "DENIED_BY_RULE")
+	sdk.requireResult(t, "delete_deny_rule", object{"name": name}, nil)
+	sdk.requireResult(t, "require_access", check, nil)
+}
+
 // The messages exceed the buffers of the sockets.
 func (f *fixture) testPages(t *testing.T) {
 	const grantCount = 500
@@ -120,6 +142,7 @@ func (f *fixture) testTestServer(t *testing.T) {
 	server := harness.StartTestServer(t, []string{harness.GetExecutable(t)})
 	runScript(t, f.directory, f.unitTestScript, "GRANTD_TEST_URL="+server.HTTPURL)
 	sdk := f.newClient(server.HTTPURL)
+	requirePolicyEnforcement(t, sdk, f.name)
 	// The first step makes the host's time skewed, and the second moves it out of the retry window.
 	for _, step := range []string{"600s", "7200s"} {
 		sdk.requireResult(t, "advance_time", map[string]string{"duration": step}, nil)

@@ -17,7 +17,10 @@ import (
 	"polaris.example/grantd/internal/server/authn"
 )
 
-const seedBatchSize = 500
+const (
+	seedBatchSize = 500
+	exampleWrite  = `{"grant": {"subject": "user:alice", "actions": ["read"], "resource": "a/b", "ttl": "3600s"}}`
+)
 
 // LoadSeed runs the writes in the file at path, and stops at the first that fails. A file named
 // *.csv or *.tsv has the form of "grantd import", and any other that of "grantd batch".
@@ -31,7 +34,7 @@ func (s *Server) LoadSeed(ctx context.Context, path string, format importer.Form
 	}
 	writes, lineNumbers, err := format.ReadWrites(bytes.NewReader(content))
 	if err != nil {
-		return err
+		return fmt.Errorf("%w\neach line must be one whole write, such as %s", err, exampleWrite)
 	}
 	for batch := range slices.Chunk(writes, seedBatchSize) {
 		response, err := seedWriter{s.backend}.BatchWrite(ctx, &pb.BatchWriteRequest{Writes: batch})
