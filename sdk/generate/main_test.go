@@ -16,8 +16,7 @@ func TestEveryMethodWithAnOperationIDIsAWrite(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, m := range model.Methods {
-		// The operation_id of an audit query is a filter.
-		if hasID := m.Request.Properties["operation_id"] != nil && m.Name != "query_audit"; hasID != (m.Kind == "write") {
+		if hasID := m.Request.Properties["operation_id"] != nil; hasID != (m.Kind == "write") {
 			t.Errorf("%s has the kind %q, and the presence of its operation_id is %t", m.Name, m.Kind, hasID)
 		}
 	}

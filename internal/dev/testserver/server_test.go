@@ -136,7 +136,7 @@ func TestInvalidSeedNamesTheCause(t *testing.T) {
 		validLines += fmt.Sprintf(`{"create_group": {"group": "g%d"}}`+"\n", index)
 	}
 	for _, test := range []struct{ name, content, expected string }{
-		{"refused.jsonl", validLines + `{"grant": {"group": "absent", "actions": ["read"], "resource": "a", "ttl": "9s"}}`, "line 502: NOT_FOUND"},
+		{"group.jsonl", validLines + `{"grant": {"group": "absent", "actions": ["read"], "resource": "a", "ttl": "9s"}}`, "line 502: NOT_FOUND"},
 		{"malformed.jsonl", "\n{", "line 2"},
 		{"expired.csv", "subject,resource,actions,expires_at\nuser:alice,a,read,2020-01-01T00:00:00Z", "expires_at has passed in 1"},
 		{"malformed.csv", "subject,resource,actions,expires_at\nuser:alice,a,read,soon", "line 2"},
