@@ -67,6 +67,7 @@ var mutants = slices.Concat(
 	restoreMutants,
 	upgradeMutants,
 	nodeChangeMutants,
+	sixVoterMutants,
 	consensusMutants,
 	regressionMutants,
 	availabilityMutants,

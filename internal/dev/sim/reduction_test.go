@@ -246,7 +246,6 @@ func TestOperatorRecoversAReducedMembership(t *testing.T) {
 	})
 }
 
-// The standby must vote, but has a longer log than the three members, and does not know that it may campaign.
 func TestExpansionSurvivesTheLossOfItsLeader(t *testing.T) {
 	for delay := time.Duration(0); delay < 300*time.Millisecond; delay += 60 * time.Millisecond {
 		t.Run(delay.String(), func(t *testing.T) {
@@ -300,4 +299,24 @@ func TestVotersThatMissAPromotionCatchUp(t *testing.T) {
 	s.requireMemberCount(s.machines[2:], 4)
 	s.network.healPartitions()
 	s.requireSixReadyVoters()
+}
+
+// Such a reply has no endorsement, so three of them would be a quorum for a replica that still counts five voters.
+func TestRepliesOfSixVotersRequireTheirMembership(t *testing.T) {
+	s, replyCount := newPromotionScenario(t), 0
+	s.network.intercept = func(path link, envelope *wire.Envelope) bool {
+		reply, sender := envelope.GetLeaseReply(), s.getMachine(path.from)
+		if reply == nil || envelope.Endorsement != nil || sender.countMembers() != 6 {
+			return false
+		}
+		replyCount++
+		if index := sender.getStatus().Membership.Index; reply.Progress.AppliedIndex >= index && reply.BarrierIndex < index {
+			s.recordFailure("%s sent the barrier %d, below its membership's index %d", path.from, reply.BarrierIndex, index)
+		}
+		return false
+	}
+	s.requireWrite(s.machines[0], s.newPromotion())
+	if s.runFor(2 * time.Second); replyCount == 0 {
+		t.Error("no voter of the six sent a reply")
+	}
 }

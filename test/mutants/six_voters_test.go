@@ -1,0 +1,81 @@
+//go:build integration
+
+package mutants
+
+const (
+	resizePath    = "protocol/consensus/resize.go"
+	voterSetsPath = "protocol/recovery/voter_sets.go"
+)
+
+var sixVoterMutants = []mutant{
+	{
+		name:            "reduction removes a single voter",
+		edits:           []edit{{resizePath, "len(silent) != model.MaxFaultyVoterCount", "len(silent) == 0"}},
+		scenario:        "TestOneSilentVoterStaysAMember",
+		expectedFailure: `need sync leases|expected 6 voters`,
+	},
+	{
+		name:            "reduction relies on the leader's links",
+		edits:           []edit{{resizePath, "return (hearsNode || member.Node == node) &&", "return hearsNode && false &&"}},
+		scenario:        "TestVotersThatOnlyTheLeaderMissesStayMembers",
+		expectedFailure: `expected no change`,
+	},
+	{
+		name:            "reduction is proposed while disks hang",
+		edits:           []edit{{resizePath, "l.reductionIndex = l.getLastIndex()", "l.reductionIndex = 1"}},
+		scenario:        "TestTwoHungDisksStopNoWriteOfSixVoters",
+		expectedFailure: `a write through the healthy`,
+	},
+	{
+		name: "expansion waits for both voters",
+		edits: []edit{{
+			resizePath, "if slices.ContainsFunc(additions, l.isReady)", "if l.isReady(additions[0]) && l.isReady(additions[len(additions)-1])",
+		}},
+		scenario:        "TestOneReturningVoterReplacesALostMember",
+		expectedFailure: `c1 is not ready`,
+	},
+	{
+		name: "returning voter grants no lease during an expansion",
+		edits: []edit{{
+			"protocol/membership/membership.go", "member != nil && member.Role", "member != nil && member.Role != wire.Member_PROMOTING && member.Role",
+		}},
+		scenario:        "TestOneReturningVoterReplacesALostMember",
+		expectedFailure: `is not ready`,
+	},
+	{
+		name:            "cold start counts the disks of standbys",
+		edits:           []edit{{voterSetsPath, "if len(sets) == 0 {", "if len(sets) >= 0 {"}},
+		scenario:        "TestColdStartCountsVerifiedDisksAmongTheMembers",
+		expectedFailure: `expected a wait for an operator`,
+	},
+	{
+		name:            "cold start counts by the membership of every log",
+		edits:           []edit{{voterSetsPath, "latest, sets = position, nil", "latest = position"}, {voterSetsPath, "position == latest", "true"}},
+		scenario:        "TestColdStartCountsVerifiedDisksAmongTheMembers",
+		expectedFailure: `is not ready`,
+	},
+	{
+		name:            "sync leases outlast a promotion",
+		edits:           []edit{{"protocol/synclease/guard.go", "g.Guard = newObserver(g.config, current)", ""}},
+		scenario:        "TestPromotionInterruptsNoCallAndEndsSyncLeases",
+		expectedFailure: `still uses sync leases`,
+	},
+	{
+		name:            "check replica refuses during its promotion",
+		edits:           []edit{{"protocol/raft_member.go", "m.IsOutsideFiveVoters &&", "false &&"}},
+		scenario:        "TestPromotionInterruptsNoCallAndEndsSyncLeases",
+		expectedFailure: `RECOVERING`,
+	},
+	{
+		name:            "voter that missed a promotion waits for a leader",
+		edits:           []edit{{"protocol/transfer.go", "|| m.Quorum.GetFaultModel()", "|| false && m.Quorum.GetFaultModel()"}},
+		scenario:        "TestVotersThatMissAPromotionCatchUp",
+		expectedFailure: `is not ready`,
+	},
+	{
+		name:            "reply counts in an earlier membership",
+		edits:           []edit{{"protocol/exchange/rounds.go", "max(reply.BarrierIndex, e.applied.Membership.Index)", "max(reply.BarrierIndex, 0)"}},
+		scenario:        "TestRepliesOfSixVotersRequireTheirMembership",
+		expectedFailure: `below its membership's index`,
+	},
+}
