@@ -40,6 +40,7 @@ The [glossary](../docs/glossary.md) defines the terms. An entry's figures, names
 |  | [disaster-recovery](decisions/disaster-recovery.md) | How is a backup restored, or the floor lowered, without reviving access? |
 |  | [log-archive](decisions/log-archive.md) | How does a restore reach the lost cluster's exact state? |
 |  | [site-replacement](decisions/site-replacement.md) | How do new machines join without a quorum, with the right settings and list of nodes? |
+|  | [six-voters](decisions/six-voters.md) | How do six voters survive a site and a further voter, and how do five become six? |
 |  | [trust-record](decisions/trust-record.md) | How does every node learn the newest nodes, keys and authorities? |
 | Checks | [check-index](decisions/check-index.md) | How does one writer share millions of grants with lock-free readers? |
 |  | [bounded-checks](decisions/bounded-checks.md) | What keeps one caller's grants from making a check slow? |

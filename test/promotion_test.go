@@ -28,6 +28,8 @@ func TestPromotedClusterIsOperatedWhileReducedAndRestored(t *testing.T) {
 
 	t.Log("promote a check replica under load")
 	d.requireCommand("grant", callerSubject, "read", "reports", "--ttl", "1h")
+	earlierBackupPath := filepath.Join(t.TempDir(), "backup")
+	d.requireCommand("backup", "create", earlierBackupPath, "--node", "a1")
 	stopCaller := d.startCaller(d.issueCallerFiles())
 	d.requireRetriedChange("promote", "c2")
 	d.waitUntilAllowed(voters...)
@@ -35,6 +37,12 @@ func TestPromotedClusterIsOperatedWhileReducedAndRestored(t *testing.T) {
 	if current := d.getStatus("c2").GetMembership(); !slices.Equal(current.GetVoters(), voters) || current.GetQuorumSize() != 4 {
 		t.Fatalf("c2 has the membership %v, expected the voters %q with quorums of 4", current, voters)
 	}
+	recoveryPrefix, syncedPath := filepath.Join(t.TempDir(), "recovery"), filepath.Join(d.copyMachine("b1"), "config.json")
+	d.requireCommand("certificate", "issue", "--subject", "user:recovery", "--output", recoveryPrefix)
+	d.requireCommand("node", "sync", syncedPath)
+	harness.RequireNoError(t, os.RemoveAll(filepath.Join(filepath.Dir(syncedPath), "data")))
+	expectCommandFailure(t, `for ["c2"]`, "backup", "restore", earlierBackupPath, "--cluster-id", "earlier",
+		"--admin-cert-file", recoveryPrefix+".crt", "--config", syncedPath)
 	d.waitForCommand(2, "only a cluster of five voters", "node", "promote", "a3")
 
 	t.Log("change members and read the archives while the membership is reduced")
@@ -49,7 +57,7 @@ func TestPromotedClusterIsOperatedWhileReducedAndRestored(t *testing.T) {
 	if status := d.getStatus("c2"); status.GetAuditArchive() == nil || status.GetLogArchive() == nil {
 		t.Errorf("c2 has the audit archive %v and the log archive %v, expected both", status.GetAuditArchive(), status.GetLogArchive())
 	}
-	backupPath, recoveryPrefix := filepath.Join(t.TempDir(), "backup"), filepath.Join(t.TempDir(), "recovery")
+	backupPath := filepath.Join(t.TempDir(), "backup")
 	d.requireCommand("backup", "create", backupPath, "--node", "c2")
 
 	t.Log("replace both standbys")
@@ -59,7 +67,6 @@ func TestPromotedClusterIsOperatedWhileReducedAndRestored(t *testing.T) {
 	d.waitUntilAllowed(voters...)
 
 	t.Log("restore the backup of the reduced membership")
-	d.requireCommand("certificate", "issue", "--subject", "user:recovery", "--output", recoveryPrefix)
 	for _, name := range voters {
 		d.requireCommand("node", "sync", filepath.Join(d.machines[name].directory, "config.json"))
 	}

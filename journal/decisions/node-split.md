@@ -31,7 +31,9 @@ The simulator turns sync leases off by wrapping the `Guard`, so the replica's co
 The traces of every simulator test but the 500 coverage seeds, and of 40 further seeds, were compared before and after: 75,000 lines, all identical.
 27 tests run their cases in map order, so their lines were sorted first.
 
-## What six voters still need
+## What six voters still needed
+
+[six-voters](six-voters.md) describes the work that followed.
 
 With `Options.VoterCount: 6`, 60 random seeds of the usual faults passed, half of them under `may-freeze`. The simulator still injects at most two faults at a time. These places do not follow from the model:
 

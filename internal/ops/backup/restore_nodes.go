@@ -87,6 +87,11 @@ func listChangedVoters(settings *config.Config, backupNodes []*pb.Node) (names [
 			names = append(names, node.GetName())
 		}
 	}
+	for _, node := range listVoters(settings.GetNodes()) {
+		if isPromoted := !membership.FindNode(backupNodes, node.Name).GetVoter(); isPromoted {
+			names = append(names, node.Name)
+		}
+	}
 	return names
 }
 
