@@ -48,7 +48,7 @@ func TestPromotedClusterIsOperatedWhileReducedAndRestored(t *testing.T) {
 	t.Log("change members and read the archives while the membership is reduced")
 	d.stopMachine("a1")
 	d.stopMachine("a2")
-	d.waitForCommand(0, "standby", "status", "--json", "--node", "c2")
+	d.waitForCommand(0, "a1=standby", "audit", "export", "--node", "c2")
 	d.rotateKeys("b2")
 	d.stopMachine("c1")
 	d.startMachine("c1", d.changeNode("replace", "c1", "--host", reserveHost(t)))

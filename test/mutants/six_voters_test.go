@@ -67,10 +67,10 @@ var sixVoterMutants = []mutant{
 		expectedFailure: `RECOVERING`,
 	},
 	{
-		name:            "voter that missed a promotion waits for a leader",
+		name:            "standby that missed its expansion waits for a leader",
 		edits:           []edit{{"protocol/transfer.go", "|| m.Quorum.GetFaultModel()", "|| false && m.Quorum.GetFaultModel()"}},
-		scenario:        "TestVotersThatMissAPromotionCatchUp",
-		expectedFailure: `is not ready`,
+		scenario:        "TestStandbyWithTheLongestLogLearnsOfItsExpansion",
+		expectedFailure: `a write through the healthy`,
 	},
 	{
 		name:            "reply counts in an earlier membership",

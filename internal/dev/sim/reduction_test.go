@@ -4,11 +4,16 @@ package sim
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/storage/memorykv"
 	"polaris.example/grantd/internal/wire"
@@ -259,6 +264,40 @@ func TestExpansionSurvivesTheLossOfItsLeader(t *testing.T) {
 			s.verifyService(s.getOthers(leader, s.getMachine("c2")))
 		})
 	}
+}
+
+// The three remaining members need the vote of c1, which has a longer log and does not know that it may campaign.
+func TestStandbyWithTheLongestLogLearnsOfItsExpansion(t *testing.T) {
+	s := newScenario(t, newSixVoterOptions(1))
+	s.reduceWithout("c1", "c2")
+	s.runFor(time.Second)
+	leader := s.getLeader()
+	reducedIndex, expansionIndex := leader.getStatus().Membership.Index, uint64(math.MaxUint64)
+	s.network.intercept = func(path link, envelope *wire.Envelope) bool {
+		message := &raftpb.Message{}
+		testutil.RequireNoError(t, proto.Unmarshal(envelope.GetRaft(), message))
+		for _, entry := range message.Entries {
+			if entry.GetType() == raftpb.EntryConfChangeV2 && entry.GetIndex() > reducedIndex {
+				expansionIndex = min(expansionIndex, entry.GetIndex())
+			}
+		}
+		switch path.to {
+		case "c1":
+			return message.GetCommit() >= expansionIndex || envelope.GetConditionalCommit() != nil
+		case leader.name:
+			return message.GetIndex() >= expansionIndex && s.getMachine("c1").getStatus().LastLogIndex <= expansionIndex
+		default:
+			return len(message.Entries) > 0 && message.GetIndex()+uint64(len(message.Entries)) > expansionIndex
+		}
+	}
+	s.getMachine("c1").startProcess()
+	s.requireCondition("the expansion", func() bool { return leader.getStatus().Membership.Changing })
+	s.runFor(150 * time.Millisecond)
+	leader.killProcess()
+	s.runFor(drainDuration)
+	s.network.intercept = nil
+	s.runFor(failoverTimeout)
+	s.verifyService(s.getOthers(leader, s.getMachine("c2")))
 }
 
 func newPromotionScenario(t *testing.T) scenario {
