@@ -18,7 +18,7 @@ func TestPromotedClusterIsOperatedWhileReducedAndRestored(t *testing.T) {
 	for _, name := range []string{"a3", "c2"} {
 		d.requireCommand("node", "add", name, "--site", name[:1], "--host", reserveHost(t))
 	}
-	d.waitForCommand(2, "do not answer", "node", "promote", "c2")
+	d.waitForCommand(2, "are not ready", "node", "promote", "c2")
 	for _, name := range []string{"a3", "c2"} {
 		d.startMachine(name, filepath.Join(d.directory, "nodes", name))
 	}

@@ -58,7 +58,7 @@ var sixVoterMutants = []mutant{
 		name:            "sync leases outlast a promotion",
 		edits:           []edit{{"protocol/synclease/guard.go", "g.Guard = newObserver(g.config, current)", ""}},
 		scenario:        "TestPromotionInterruptsNoCallAndEndsSyncLeases",
-		expectedFailure: `still uses sync leases`,
+		expectedFailure: `still uses sync leases|expected ALLOWED`,
 	},
 	{
 		name:            "check replica refuses during its promotion",

@@ -117,3 +117,13 @@ func TestExtendedSeedsReachEveryFault(t *testing.T) {
 		}
 	}
 }
+
+func TestSixVoterSeedsReachEveryFault(t *testing.T) {
+	const seedCount = 60
+	totals := runShards(t, FirstSixVoterSeed, seedCount, 0)
+	for _, name := range []string{"fault: two voters stop", "fault: memory image across a reduction", "path: promotion"} {
+		if totals[name] == 0 {
+			t.Errorf("none of %d seeds with six voters reached %q", seedCount, name)
+		}
+	}
+}

@@ -271,21 +271,22 @@ func TestStandbyWithTheLongestLogLearnsOfItsExpansion(t *testing.T) {
 	s := newScenario(t, newSixVoterOptions(1))
 	s.reduceWithout("c1", "c2")
 	s.runFor(time.Second)
-	leader := s.getLeader()
+	leader, target := s.getLeader(), s.requireGrant(s.machines[0], time.Hour)
 	reducedIndex, expansionIndex := leader.getStatus().Membership.Index, uint64(math.MaxUint64)
 	s.network.intercept = func(path link, envelope *wire.Envelope) bool {
 		message := &raftpb.Message{}
 		testutil.RequireNoError(t, proto.Unmarshal(envelope.GetRaft(), message))
 		for _, entry := range message.Entries {
-			if entry.GetType() == raftpb.EntryConfChangeV2 && entry.GetIndex() > reducedIndex {
-				expansionIndex = min(expansionIndex, entry.GetIndex())
+			if entry.GetType() == raftpb.EntryConfChangeV2 && entry.GetIndex() > reducedIndex && entry.GetIndex() < expansionIndex {
+				expansionIndex = entry.GetIndex()
+				s.clients.sendWrite(leader, adminSubject, newRevokeWrite(s.newOperationID(), target.GrantId), ignoreWrite)
 			}
 		}
 		switch path.to {
 		case "c1":
 			return message.GetCommit() >= expansionIndex || envelope.GetConditionalCommit() != nil
 		case leader.name:
-			return message.GetIndex() >= expansionIndex && s.getMachine("c1").getStatus().LastLogIndex <= expansionIndex
+			return false
 		default:
 			return len(message.Entries) > 0 && message.GetIndex()+uint64(len(message.Entries)) > expansionIndex
 		}
@@ -325,7 +326,7 @@ func TestPromotionInterruptsNoCallAndEndsSyncLeases(t *testing.T) {
 	s.verifyService(s.machines[3:])
 }
 
-// Site a would follow only a leader whose sync leases show a quorum, and the others have ended theirs.
+// Site a still uses sync leases when it returns, and the others have ended theirs.
 func TestVotersThatMissAPromotionCatchUp(t *testing.T) {
 	s := newPromotionScenario(t)
 	leader := s.getLeader()

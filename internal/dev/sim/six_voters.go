@@ -79,6 +79,10 @@ func (c *cluster) scheduleMembershipChanges() {
 	if c.options.StartsWithFiveVoters {
 		c.schedulePromotion(c.drawDuration(0, faultPhaseDuration/2))
 	}
+	if c.drawChance(0.4) {
+		// Later, other faults often exclude a memory image.
+		c.loseTwoVoters()
+	}
 	for range c.random.IntN(3) {
 		c.scheduleFaultStep(c.drawDuration(0, faultPhaseDuration-reductionTimeout), c.loseTwoVoters)
 	}
@@ -108,7 +112,8 @@ func (c *cluster) loseTwoVoters() {
 		c.scheduleFaultStep(duration, c.network.healPartitions)
 		return
 	}
-	c.scheduleFaultStep(c.drawDuration(0, maxFaultDuration), func() { c.resumeYoungImage(lost, voters[2], voters[3]) })
+	delay := c.drawDuration(0, drawElement(c, []time.Duration{drainDuration, maxFaultDuration}))
+	c.scheduleFaultStep(delay, func() { c.resumeYoungImage(lost, voters[2], voters[3]) })
 }
 
 func (c *cluster) isolateMachines(inside []*machine) {
@@ -120,16 +125,21 @@ func (c *cluster) isolateMachines(inside []*machine) {
 // resumeYoungImage takes an undetectable image. It later connects only the isolated voters, that image, and fourth,
 // whose disk may be restored. Those are a quorum of the six voters that the isolated ones still count.
 func (c *cluster) resumeYoungImage(isolated []*machine, image, fourth *machine) {
-	isFaulty := func(m *machine) bool { return m.clockFaulty || hasLostDisk(m) }
+	hasClockCapacity := !image.clockFaulty && canAffect(image, func(m *machine) bool { return m.clockFaulty })
 	canResume := slices.Contains(c.machines, image) && image.isResumable() && image.isReady() && !image.process.paused
-	if !canResume || !image.hasRunningCallerClock() || !c.canFreezeTogether(image) ||
-		c.hasRestoredMajority || len(c.staleMachines) > 0 || slices.ContainsFunc(c.machines, isFaulty) {
+	if !canResume || !hasClockCapacity || !image.hasRunningCallerClock() || !c.canFreezeTogether(image) ||
+		c.hasRestoredMajority || len(c.staleMachines) > 0 || slices.ContainsFunc(c.machines, hasLostDisk) {
 		c.scheduleFaultStep(maxFaultDuration, c.network.healPartitions)
 		return
 	}
 	c.recordEvent("fault: memory image across a reduction", image.name)
 	resume := takeMemoryImage(image, c.drawChance(0.5))
-	c.scheduleFaultStep(c.drawDuration(drainDuration, reductionTimeout), func() {
+	age := c.drawDuration(drainDuration, reductionTimeout)
+	if c.drawChance(0.4) {
+		// The image also misses an expansion, or a part of it.
+		c.scheduleFaultStep(max(0, age-c.drawDuration(0, time.Second)), c.network.healPartitions)
+	}
+	c.scheduleFaultStep(age, func() {
 		c.isolateMachines([]*machine{image})
 		c.scheduleFaultStep(drainDuration, func() {
 			c.network.healPartitions()

@@ -20,7 +20,7 @@ func (c *Cluster) PromoteNode(ctx context.Context, request NodeRequest) (*NodeRe
 	}
 	switch {
 	case !node.Voter:
-		err = requirePromotionParticipants(node, change.status)
+		err = c.requirePromotionParticipants(ctx, node, change.status)
 	case request.OperationID == "" && isPromoted(node.Name, change.status):
 		err = fmt.Errorf("node %q is already a voter", node.Name)
 	}
@@ -52,19 +52,23 @@ func isPromoted(name string, status *pb.GetStatusResponse) bool {
 }
 
 // requirePromotionParticipants refuses a promotion that could not complete now. From its commit on, a cold start needs node too.
-func requirePromotionParticipants(node *pb.Node, status *pb.GetStatusResponse) error {
+func (c *Cluster) requirePromotionParticipants(ctx context.Context, node *pb.Node, status *pb.GetStatusResponse) error {
 	if !hasTrustRecord(status) {
 		return fmt.Errorf("the cluster has format %d, but a promotion needs format 5: upgrade every node first", status.GetClusterFormat())
 	}
-	var unreachable []string
+	// status can be that of another check replica, which has no link to node.
+	isReady := map[string]bool{}
+	for _, report := range c.CollectClusterStatuses(ctx) {
+		isReady[report.GetName()] = report.Status.GetReady()
+	}
+	var unready []string
 	for _, other := range status.GetNodes() {
-		isNeeded := other.GetNode().GetVoter() || other.GetNode().GetName() == node.Name
-		if isNeeded && (!other.GetReachable() || other.GetRepliesMissing()) {
-			unreachable = append(unreachable, other.GetNode().GetName())
+		if name := other.GetNode().GetName(); (other.GetNode().GetVoter() || name == node.Name) && !isReady[name] {
+			unready = append(unready, name)
 		}
 	}
-	if unreachable != nil {
-		return fmt.Errorf("a promotion needs %q and every voter, but %q do not answer", node.Name, unreachable)
+	if unready != nil {
+		return fmt.Errorf("a promotion needs %q and every voter, but %q are not ready", node.Name, unready)
 	}
 	return nil
 }
