@@ -63,7 +63,7 @@ func (m *Machine) Apply(entries []Entry) (applied Applied, err error) {
 func (m *Machine) applyTransaction(entries []Entry, applied *Applied) []Entry {
 	t := m.newTransaction()
 	// Reclamation scans the store, so it runs while nothing is uncommitted.
-	t.ReclaimEnded(m.options.ReclaimBudget + countWrites(entries))
+	t.ReclaimEnded(m.options.ReclaimBudget, countWrites(entries))
 	if len(entries) > 0 {
 		t.PurgeRevoked(countWrites(entries[:1]))
 	}

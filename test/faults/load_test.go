@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -57,7 +58,7 @@ func newWorkload(t *testing.T, options scenarioOptions) bench.Workload {
 	workload.GrantCount, workload.ConnectionCount = 300, len(voters)
 	workload.Lifetimes = []bench.Lifetime{{Share: 0.5, Duration: 2 * time.Second}, {Share: 0.5, Duration: time.Hour}}
 	workload.WarmUp, workload.Duration = 0, maxLoadDuration
-	workload.CheckRate, workload.WriteRate, workload.ContendedShare, workload.QuorumShare = 400, 40, 0.2, 0.1
+	workload.CheckRate, workload.WriteRate, workload.ContendedShare, workload.QuorumShare = 400, cmp.Or(options.writeRate, 40), 0.2, 0.1
 	if options.quorumOnly {
 		workload.QuorumShare = 1
 	}

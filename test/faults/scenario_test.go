@@ -27,6 +27,8 @@ type scenarioOptions struct {
 	cluster devcluster.Options
 	// quorumOnly sends every check of the load with CONSISTENCY_QUORUM.
 	quorumOnly bool
+	// writeRate is the load's writes a second. The default is 40.
+	writeRate float64
 }
 
 // scenario is one cluster under load. Its methods fail the test.

@@ -29,20 +29,19 @@ type reclaimer struct {
 	// The search for empty quotas continues from nextQuotaSubject at the floor nextQuotaSweep, also while revocations wait for review.
 	nextQuotaSubject string
 	nextQuotaSweep   model.Time
-	// cursor is the next listing key of a partly processed bucket, or nil.
-	cursor []byte
-	scan   grantScan
+	deletion         bucketDeletion
 }
 
-// ReclaimEnded deletes up to budget grants that no longer exist logically. It changes no result.
-func (t *Transaction) ReclaimEnded(budget int) {
-	t.database.reclaimer.advanceSweep(sweeper{t}, budget)
+// ReclaimEnded deletes up to baseCount grants that no longer exist logically, and one for each of writeCount new writes.
+// It changes no result.
+func (t *Transaction) ReclaimEnded(baseCount, writeCount int) {
+	t.database.reclaimer.advanceSweep(sweeper{t}, baseCount, writeCount)
 	t.database.purged.rotateGenerations(t.Summary.Floor)
 }
 
 // advanceSweep does a bounded slice of work. Between sweeps it does not touch the store.
-func (r *reclaimer) advanceSweep(t sweeper, budget int) {
-	floor := t.Summary.Floor
+func (r *reclaimer) advanceSweep(t sweeper, baseCount, writeCount int) {
+	floor, budget := t.Summary.Floor, baseCount+writeCount
 	t.index.Reclaim(floor, budget)
 	r.deleteAuditRecords(t, false)
 	if floor < r.nextSweep {
@@ -55,7 +54,7 @@ func (r *reclaimer) advanceSweep(t sweeper, budget int) {
 		r.deleteAuditRecords(t, true)
 	}
 	reclaimable := keyspace.GetLastEndedBucket(model.GetReclaimTime(floor))
-	if r.deleteGrants(t, reclaimable, budget) {
+	if r.deleteGrants(t, reclaimable, newDeletionBudget(t, baseCount, writeCount)) {
 		return
 	}
 	if floor >= r.nextQuotaSweep {
@@ -103,63 +102,23 @@ func (s sweeper) deleteRequest(id model.ID) {
 	s.deleteKey(newRequestKey(id))
 }
 
-// deleteGrants deletes up to budget grants and requests of the oldest bucket, and the bucket
+// deleteGrants deletes grants and requests of the oldest bucket within budget, and the bucket
 // after its last grant. It returns false if no bucket is reclaimable.
-func (r *reclaimer) deleteGrants(t sweeper, reclaimable keyspace.Bucket, budget int) bool {
+func (r *reclaimer) deleteGrants(t sweeper, reclaimable keyspace.Bucket, budget *deletionBudget) bool {
 	oldest, found := t.Listings.findBucket(0)
 	if !found || oldest > reclaimable {
-		r.scan = grantScan{}
 		return false
 	}
-	if r.cursor == nil && oldest > r.scan.lastBucket && t.isGrantScanCheaper(newBucketPrefix(keyspace.PrefixListing, oldest)) {
-		r.scan = grantScan{lastBucket: reclaimable, cursor: grantKeysStart}
+	if r.deletion.bucket != oldest {
+		r.deletion = newBucketDeletion(oldest, t.isGrantScanCheaper(oldest))
 	}
-	if r.scan.cursor != nil {
-		budget = r.scan.advanceScan(t, budget)
-	}
-	if r.scan.cursor == nil {
-		r.deleteListedRecords(t, oldest, budget)
-	}
-	return true
-}
-
-// deleteListedRecords deletes up to budget records that the bucket oldest lists, and the bucket after the last of them.
-func (r *reclaimer) deleteListedRecords(t sweeper, oldest keyspace.Bucket, budget int) {
-	bucketPrefix, keyBudget := newBucketPrefix(keyspace.PrefixListing, oldest), budget*keysPerRead
-	// Each grant has exactly one entry by subject, and each request one by requester.
-	lower := r.cursor
-	upper := append(slices.Clone(bucketPrefix), byte(keyspace.ListingOfSpellings)+1)
-	if lower == nil {
-		lower = append(slices.Clone(bucketPrefix), byte(keyspace.ListingBySubject))
-	}
-	r.cursor = nil
-	t.scanRange(lower, upper, func(key, _ []byte) bool {
-		if keyBudget <= 0 {
-			r.cursor = slices.Clone(key)
-			return false
-		}
-		l := keyspace.Listing(key[len(bucketPrefix):])
-		if r.scan.hasDeletedRecords(oldest, l) {
-			keyBudget--
-			return true
-		}
-		keyBudget -= keysPerRead
-		switch keyspace.ListingKind(l[0]) {
-		case keyspace.ListingBySubject:
-			t.deleteKey(newGrantKey(parseTrailingID(key)))
-		case keyspace.ListingOfShapes:
-			t.deleteEndedShapes(l)
-		case keyspace.ListingOfSpellings:
-			t.deleteEndedSpellings(l)
-		default:
-			t.deleteRequest(parseTrailingID(key))
-		}
-		return true
-	})
-	if r.cursor == nil {
+	if r.deletion.deleteRecords(t, budget) {
+		r.deletion = bucketDeletion{}
+		bucketPrefix := newBucketPrefix(keyspace.PrefixListing, oldest)
 		t.batch.DeleteRange(bucketPrefix, getPrefixEnd(bucketPrefix))
 		t.Summary.buckets = t.Summary.buckets.listBucketsAbove(oldest)
 	}
+	return true
 }
 
 // reviewSubjectRevocation takes one revocation that is due, and deletes it or, if

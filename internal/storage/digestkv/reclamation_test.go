@@ -53,7 +53,7 @@ func reclaimGrants(t *testing.T, format1Count int, bucketSize uint64) (storedCou
 	base.grantReadCount = 0
 	for range 40 {
 		f.AdvanceTime(time.Hour)
-		for range 60 {
+		for range 300 {
 			f.AdvanceTime(time.Millisecond)
 		}
 		testutil.RequireNoError(t, VerifyDigest(base))
