@@ -7,22 +7,25 @@ import (
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/protocol/clock"
 	"polaris.example/grantd/internal/protocol/continuity"
+	"polaris.example/grantd/internal/protocol/election"
 	"polaris.example/grantd/internal/protocol/recovery"
 )
 
 // fenceDelay outlasts an election, after which a lease round restores the trust in a peer.
 const fenceDelay = 2000 / clock.MillisecondsPerTick
 
+func getFenceDelay(cluster election.Cluster) clock.Ticks { return fenceDelay + 4*cluster.ExtraDelay }
+
 // isFenced reports whether the member lacks a quorum while it ignores a voter, or needs a fourth.
 func (d *recoveryDriver) isFenced() bool {
 	ignoresVoter := len(d.node.links.listIgnoredVoters(d.node.getCluster())) > 0
-	needsFourthVoter := d.node.member.syncLeases.GetBlockedDuration(d.node.tick) > fenceDelay
-	return d.node.tick-d.quorumLostAt > fenceDelay && (ignoresVoter || needsFourthVoter)
+	needsFourthVoter := d.node.member.syncLeases.GetBlockedDuration(d.node.tick) > getFenceDelay(d.node.getCluster())
+	return d.node.tick-d.quorumLostAt > getFenceDelay(d.node.getCluster()) && (ignoresVoter || needsFourthVoter)
 }
 
 // getFenceReport returns false unless the possibility of a memory image keeps the member from a quorum.
 func (d *recoveryDriver) getFenceReport(local recovery.Local) (recovery.Report, bool) {
-	if d.node.member == nil || d.node.tick-d.quorumLostAt <= fenceDelay {
+	if d.node.member == nil || d.node.tick-d.quorumLostAt <= getFenceDelay(d.node.getCluster()) {
 		return recovery.Report{}, false
 	}
 	ignoredVoters := d.node.links.listIgnoredVoters(d.node.getCluster())

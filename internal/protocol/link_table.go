@@ -68,7 +68,7 @@ func (t *linkTable) saveDiskProof() {
 func (t *linkTable) listIgnoredVoters(cluster election.Cluster) (names []string) {
 	for _, voter := range t.ListVoters() {
 		linkState, age := t.GetState(voter)
-		if linkState == continuity.Connected && age > fenceDelay && cluster.Peers.GetPeer(voter).IsReachable(cluster.Now) {
+		if linkState == continuity.Connected && age > getFenceDelay(cluster) && cluster.Peers.GetPeer(voter).IsReachable(cluster.Now) {
 			names = append(names, voter)
 		}
 	}

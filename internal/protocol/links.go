@@ -6,6 +6,7 @@ import (
 	"polaris.example/grantd/internal/protocol/clock"
 	"polaris.example/grantd/internal/protocol/continuity"
 	"polaris.example/grantd/internal/protocol/lease"
+	"polaris.example/grantd/internal/protocol/peers"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -40,6 +41,7 @@ func (n *Node) observeLinkHeader(from string, envelope *wire.Envelope) bool {
 		header.Timebases = clock.Reading{Host: time.Duration(heartbeat.HostNanos), Counter: time.Duration(heartbeat.CounterNanos)}
 		header.HasUnexplainedStep = heartbeat.HasUnexplainedStep
 		n.clocks.tracker.ObserveReplacement(from, heartbeat.Baseline, now.Reading)
+		n.peers.GetPeer(from).ExtraDelay = peers.NewExtraDelay(time.Duration(heartbeat.ExtraDelayNanos))
 		n.trust.observeHeartbeat(from, heartbeat)
 		if heartbeat.HasUnexplainedStep {
 			n.clocks.tracker.ObservePeerStep()
@@ -120,7 +122,7 @@ func (n *Node) sendLinkHeartbeats() {
 	for _, node := range n.links.ListPeers() {
 		body := &wire.Envelope_LinkHeartbeat{LinkHeartbeat: &wire.LinkHeartbeat{
 			HostNanos: int64(timebases.Host), CounterNanos: int64(timebases.Counter),
-			HasUnexplainedStep: n.links.HasUnexplainedStep(), Baseline: baseline,
+			HasUnexplainedStep: n.links.HasUnexplainedStep(), Baseline: baseline, ExtraDelayNanos: int64(n.delays.Own),
 			TrustEpoch: n.trust.getVersion().Epoch, TrustGeneration: n.trust.getVersion().Generation,
 		}}
 		if n.member != nil {

@@ -186,6 +186,7 @@ func (n *Node) setSummary(summary *tables.Summary) {
 func (n *Node) Tick() {
 	n.tick++
 	n.delays = n.peers.GetExtraDelays(n.tick)
+	n.forwarder.ExtraDelay = n.delays.Own.ToTicks()
 	n.clocks.tracker.ExtraDelay = n.delays.Cluster.ToDuration()
 	n.clocks.advanceTimers(n.tick, n.sentRound)
 	// While an image is installed, the save of the baseline waits for a lock, and not for the disk.

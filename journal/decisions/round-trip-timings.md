@@ -40,3 +40,8 @@ Of the timings that grow, only a lease's duration bears on which writes a check 
 | Three voters explain a step of the witness | They must include a holder of every forgotten write. Three of five others do. After a reduction, one member and both removed voters do not, so those two count as one. Counting only members would never explain a step that all witnesses share. |
 | Three voters' CA files exclude a caller | Stays. Two restored files still change nothing, and a split of three against three refuses. |
 | The leader's cost and the campaign order | They count the members. Handovers end at a leader of every connected majority in all 32,768 graphs of six voters, and all 64 of four. |
+
+## What processes and seeds found at 400 ms
+
+- Raft abandons a handover after 700 ms, but the successor's vote request arrives after 800. The leader had appended again by then, so nobody led for 4 to 5 s. It now appends nothing for longer.
+- A voter with an empty disk was fenced after its rejoin, and rejoined again. It had waited only 1 s for its links. It measures nothing without a Raft ID, so the extra delay moved from lease messages to heartbeats.

@@ -166,7 +166,9 @@ func (c *cluster) verifyThirdFault(healthy []*machine) []*machine {
 		}
 	}
 	const memberCount = model.MaxVoterCount - maxFaultyCount
-	if !c.waitForMemberCount(healthy, memberCount, reductionTimeout) {
+	// An election takes three round trips, and the two changes four.
+	extraDelay := slices.Max(c.options.RoundTrips[:]) - slices.Max(polarisRoundTrips[:])
+	if !c.waitForMemberCount(healthy, memberCount, reductionTimeout+7*extraDelay) {
 		return healthy
 	}
 	index := c.random.IntN(memberCount)

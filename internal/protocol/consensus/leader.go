@@ -23,6 +23,8 @@ type Leader struct {
 	earlyCommits     earlycommit.Leader
 	// syncedIndexes is the buffer of sendConditionalCommits.
 	syncedIndexes membership.Values
+	// minHandoverEnd is the earliest tick at which the latest handover counts as failed.
+	minHandoverEnd clock.Ticks
 	// changedMembership is the base of the membership change proposed at changedAt.
 	changedMembership *wire.Membership
 	changedAt         clock.Ticks
@@ -52,7 +54,14 @@ func (l *Leader) Propose(entry *wire.LogEntry) error {
 func (l *Leader) GetAcknowledgedIndexes() membership.Values { return l.acknowledgements.Indexes }
 
 // HandOver makes the member with raftID campaign once it has the whole log.
-func (l *Leader) HandOver(raftID uint64) { l.raft.TransferLeader(raftID) }
+func (l *Leader) HandOver(raftID uint64) {
+	l.raft.TransferLeader(raftID)
+	// A handover takes two round trips, for which Raft's timeout can be too short. An entry meanwhile would fail the campaign.
+	cluster := l.replica.GetCluster()
+	l.minHandoverEnd = cluster.Now + 4*cluster.ExtraDelay
+}
 
 // IsHandingOver reports whether a call of HandOver has neither succeeded nor timed out.
-func (l *Leader) IsHandingOver() bool { return l.raft.BasicStatus().LeadTransferee != raft.None }
+func (l *Leader) IsHandingOver() bool {
+	return l.raft.BasicStatus().LeadTransferee != raft.None || l.replica.GetCluster().Now < l.minHandoverEnd
+}

@@ -98,7 +98,8 @@ func (h *Handover) getCause(cluster Cluster, leader LeaderState, isUrgent, hasSu
 	if h.totalAttemptCount == 1 {
 		delay = firstRetryDelay
 	} else if h.totalAttemptCount == 0 && isUrgent {
-		delay = urgentDelay + 2*cluster.ExtraDelay
+		// A returning voter needs three round trips to connect, and the others two to learn of its links.
+		delay = urgentDelay + 5*cluster.ExtraDelay
 	}
 	switch {
 	case leader.IsStopping:

@@ -84,7 +84,11 @@ func (e *Exchange) predictCommitTiming(
 }
 
 // predictLastApply returns when the last early commit arrives, if the leader sends the two kinds at the given times.
-func (e *Exchange) predictLastApply(tick clock.Ticks, nodes []*pb.Node, pairCommitAt, conditionalCommitAt time.Duration) (at time.Duration) {
+func (e *Exchange) predictLastApply(
+	tick clock.Ticks,
+	nodes []*pb.Node,
+	pairCommitAt, conditionalCommitAt time.Duration,
+) (at time.Duration) {
 	for _, node := range nodes {
 		switch peer := e.peers.GetPeer(node.Name); {
 		case !peers.IsRecent(peer.RepliedAt, tick, quorumTimeout):

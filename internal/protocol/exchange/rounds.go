@@ -7,7 +7,6 @@ import (
 	"polaris.example/grantd/internal/protocol/clock"
 	"polaris.example/grantd/internal/protocol/lease"
 	"polaris.example/grantd/internal/protocol/membership"
-	"polaris.example/grantd/internal/protocol/peers"
 	"polaris.example/grantd/internal/protocol/sublease"
 	"polaris.example/grantd/internal/wire"
 )
@@ -24,7 +23,6 @@ func (e *Exchange) SendRound(
 	round, request.Round = e.holder.StartRound(now, nonce, durations)
 	request.ExitGraceNanos = int64(sublease.MaxDuration)
 	request.HonoredNanos = int64(durations.Honored)
-	request.ExtraDelayNanos = int64(e.delays.Own)
 	request.Progress = e.getProgress(e.flushedAt)
 	request.QuorumRoundTripNanos = int64(e.roundPlan.quorumRoundTrip)
 	request.CommitTiming = e.timing.commit
@@ -66,7 +64,6 @@ func (e *Exchange) HandleRequest(now time.Duration, from Identity, request *wire
 		BarrierIndex:      reply.BarrierIndex,
 		RoundBarrierIndex: e.grantor.GetBarrier(e.self.HolderID),
 		Granted:           reply.Granted,
-		ExtraDelayNanos:   int64(e.delays.Own),
 		CommitTiming:      commitTiming,
 		Progress:          e.getProgress(now),
 	}
@@ -79,10 +76,8 @@ func (e *Exchange) HandleReply(now time.Duration, from Identity, reply *wire.Lea
 	if round == 0 || reply.HolderIncarnation != e.self.Incarnation {
 		return 0, clock.Reading{}
 	}
-	peer := e.peers.GetPeer(from.Node)
-	peer.ExtraDelay = peers.NewExtraDelay(time.Duration(reply.ExtraDelayNanos))
 	if !e.applied.IsGrantor {
-		peer.CommitTiming = reply.CommitTiming
+		e.peers.GetPeer(from.Node).CommitTiming = reply.CommitTiming
 	}
 	e.holder.ObserveReply(from.RaftID, lease.Reply{
 		Round: round, BarrierIndex: reply.BarrierIndex, Granted: reply.Granted, Endorsement: from.Read,

@@ -36,6 +36,9 @@ const (
 
 // Forwarder holds the pending writes of one replica process.
 type Forwarder struct {
+	// ExtraDelay is how much longer a receipt from a distant leader may take. The caller updates it.
+	ExtraDelay clock.Ticks
+
 	incarnation  uint64
 	lastSequence uint64
 	// pending is in ascending order of sequence. sequences maps the request IDs in it to theirs.
@@ -165,7 +168,7 @@ func (f *Forwarder) Tick(now clock.Ticks, send func(*wire.Envelope)) {
 			write.reportFailure(errNoLeader, 0)
 			return true
 		}
-		if send != nil && write.sendCount > 0 && now-write.sentAt >= write.getResendInterval() {
+		if send != nil && write.sendCount > 0 && now-write.sentAt >= write.getResendInterval()+f.ExtraDelay {
 			write.sendProposal(now, send)
 		}
 		return false

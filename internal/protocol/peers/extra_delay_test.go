@@ -6,7 +6,6 @@ import (
 
 	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/protocol/clock"
-	"polaris.example/grantd/internal/wire"
 )
 
 func TestExtraDelayFollowsOnlyLastingRoundTrips(t *testing.T) {
@@ -34,6 +33,6 @@ func TestExtraDelayFollowsOnlyLastingRoundTrips(t *testing.T) {
 func TestExtraDelayOfAPeerIsBoundedAndNotPassedOn(t *testing.T) {
 	table := Table{}
 	table.GetPeer("d1").HeardAt = 1
-	table.GetPeer("d1").ObserveRequest(1, &wire.LeaseRequest{ExtraDelayNanos: int64(time.Hour)})
+	table.GetPeer("d1").ExtraDelay = NewExtraDelay(time.Hour)
 	testutil.RequireEqual(t, "delays", table.GetExtraDelays(1), ExtraDelays{Cluster: ExtraDelay(MaxExtraDelay)})
 }

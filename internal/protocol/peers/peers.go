@@ -90,7 +90,6 @@ func (p *Peer) ObserveRequest(now clock.Ticks, request *wire.LeaseRequest) {
 	p.RequestedAt = now
 	p.ClockValidAt, p.LeaderCost = 0, time.Duration(request.LeaderCostNanos)
 	p.QuorumRoundTrip = time.Duration(request.QuorumRoundTripNanos)
-	p.ExtraDelay = NewExtraDelay(time.Duration(request.ExtraDelayNanos))
 	p.RelayRaftID, p.CommitTiming = request.RelayRaftId, request.CommitTiming
 	p.UnlinkedVoters, p.IsOutsideConnectedMajority = request.UnlinkedVoters, request.OutsideConnectedMajority
 	if request.ClockValid {

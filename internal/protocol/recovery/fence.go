@@ -13,6 +13,8 @@ import (
 const (
 	// connectTimeout is how long a recovery waits for the links to connect. A new Raft ID trusts only the connected ones.
 	connectTimeout = 10
+	// connectRoundTripCount covers a failed dial, the handshake and the link counter.
+	connectRoundTripCount = 8
 	// confirmationLifetime lets every fenced voter fetch a confirmation.
 	confirmationLifetime = 50
 )
@@ -42,7 +44,7 @@ func (m *Machine) canLeaveFence(local Local, leader *wire.RecoveryStatus) bool {
 
 // isAwaitingLinks reports whether the admission of the candidate ID should wait.
 func (m *Machine) isAwaitingLinks(local Local) bool {
-	return local.IsConnecting && m.sequence < m.minSequence+connectTimeout
+	return local.IsConnecting && m.sequence < m.minSequence+connectTimeout+connectRoundTripCount*local.ExtraDelay
 }
 
 // HasFencedVoter reports whether some voter says that it is fenced.
@@ -52,7 +54,10 @@ func (m *Machine) HasFencedVoter(local Local) bool {
 
 // HasCurrentMajority reports whether a quorum of the members answers with a Raft ID.
 func (m *Machine) HasCurrentMajority(local Local) bool {
-	return membership.CountSpareVoters(local.Membership, func(voter *wire.Member) bool { return m.getFreshStatus(voter.Node).GetCurrent() }) >= 0
+	return membership.CountSpareVoters(
+		local.Membership,
+		func(voter *wire.Member) bool { return m.getFreshStatus(voter.Node).GetCurrent() },
+	) >= 0
 }
 
 // ConfirmPeers ends the fence of this replica, and of every voter that it can reach.
