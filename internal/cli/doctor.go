@@ -34,8 +34,8 @@ The command changes nothing. It exits with 0 if it finds no problem, and with 1 
 			observations = append(observations, observation)
 		}
 		input := doctor.Input{Observations: observations, Now: time.Now()}
-		if certificates := s.cluster.Config.TLSConfig.Certificates; len(certificates) > 0 {
-			input.CredentialExpiresAt = certificates[0].Leaf.NotAfter
+		if tlsConfig := s.cluster.Config.TLSConfig; tlsConfig != nil && len(tlsConfig.Certificates) > 0 {
+			input.CredentialExpiresAt = tlsConfig.Certificates[0].Leaf.NotAfter
 		}
 		return s.printDiagnosis(doctor.Diagnose(input))
 	})

@@ -29,3 +29,5 @@ decodes the JSON. The agent forwards to a dev cluster, and all processes share f
 | Python 3.11 | `http.client` | 438, 462, 574 | 449, 480, 586 | 2% to 4% |
 | Node.js 20 | `node:http` | 355, 313, 351 | 367, 333, 364 | 3% to 6% |
 | Java 17 | `URLConnection` | 295, 275, 248 | 243, 210, 191 | -17% to -24% |
+
+A faster server leaves the SDK a larger share. Against the test server, where a bare call takes 110 to 220 µs, Python adds 3% to 5%, Node.js 2% to 6%, and Java is 18% faster.

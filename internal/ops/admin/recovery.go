@@ -54,6 +54,9 @@ func (c *Cluster) sendConsentWithCertificate(
 
 // copyWithCredentials returns a Cluster without a Client, whose Config presents credentials.
 func (c *Cluster) copyWithCredentials(credentials config.Credentials) (*Cluster, error) {
+	if c.Config.Plaintext {
+		return nil, errors.New("this command signs in with a new certificate, so it cannot run with --plaintext")
+	}
 	certificate, err := tls.LoadX509KeyPair(credentials.CertFile, credentials.KeyFile)
 	if err != nil {
 		return nil, err
