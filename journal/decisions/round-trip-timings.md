@@ -45,3 +45,5 @@ Of the timings that grow, only a lease's duration bears on which writes a check 
 
 - Raft abandons a handover after 700 ms, but the successor's vote request arrives after 800. The leader had appended again by then, so nobody led for 4 to 5 s. It now appends nothing for longer.
 - A voter with an empty disk was fenced after its rejoin, and rejoined again. It had waited only 1 s for its links. It measures nothing without a Raft ID, so the extra delay moved from lease messages to heartbeats.
+
+The two fixes shortened a rejoin from 17 s to 7 s. In 2 of 90 seeds with six voters, and in 1 of 40 with five before those fixes, a racing check still waited for over 3 s.

@@ -126,3 +126,18 @@ func TestLeasesAreConstantInFormat4(t *testing.T) {
 	s.verifyService(s.machines)
 	testutil.RequireEqual(t, "longest lease", longest, lease.GetDurations(false, 0).Honored)
 }
+
+func TestTwoFaultsAtTheLongestRoundTripStallNoWriteBeyondACheckTimeout(t *testing.T) {
+	s := newDistantScenario(t, Options{Seed: 1, MayFreeze: true, RoundTrips: maxRoundTrips})
+	leader := s.getLeader()
+	others := s.getOthers(s.listSiteMachines(leader.node.Site)...)
+	leader.killProcess()
+	others[0].killProcess()
+	stall := s.measureWrite(others[len(others)-1])
+	testutil.ExpectFailure(t, "the write took", func() error {
+		if stall > maxCheckWait {
+			return fmt.Errorf("the write took %v, expected at most %v", stall, maxCheckWait)
+		}
+		return nil
+	})
+}
