@@ -45,8 +45,11 @@ var confirmationMutants = []mutant{
 		expectedFailure: revokedGrantAllowed,
 	},
 	{
-		name:            "confirmed index need not be applied",
-		edits:           []edit{{confirmedCheckFile, " || reply.ReadIndex > v.AppliedIndex", ""}},
+		name: "confirmed index need not be applied",
+		edits: []edit{
+			{confirmedCheckFile, " || reply.ReadIndex > v.AppliedIndex", ""},
+			{confirmedCheckFile, " && appliedIndex >= w.arrival.confirmation.ReadIndex", ""},
+		},
 		scenario:        "TestConfirmerExposesAnImageWithinItsLease",
 		expectedFailure: revokedGrantAllowed,
 	},

@@ -23,8 +23,10 @@ var imageProofMutants = []mutant{
 		expectedFailure: "index of the proof",
 	},
 	{
-		name:            "round without a nonce",
-		edits:           []edit{{"protocol/lease/holder.go", "sent.id == id", "sent.id>>nonceBitCount == round"}},
+		name: "round without a nonce",
+		edits: []edit{
+			{"protocol/lease/holder.go", "sent.id == id && (nonce == 0 || nonce == sent.nonce)", "sent.id>>nonceBitCount == round"},
+		},
 		scenario:        "TestImageCountsNoReplyToARoundThatItHasForgotten",
 		expectedFailure: revokedGrantAllowed,
 	},

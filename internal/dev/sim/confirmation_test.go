@@ -168,26 +168,32 @@ func TestConfirmationNeedsTheLeasesOfBothMachines(t *testing.T) {
 // The asking replica has applied a revoke and not reported it. If it is a memory image, it may have forgotten that report.
 func TestConfirmedCheckReadsAtTheReportOfItsConfirmer(t *testing.T) {
 	s := newScenario(t, getConfirmedOptions(1, 1))
-	asking := s.getLeader()
-	target, p := s.requireGrant(asking, time.Hour), asking.process
-	p.renewRights(newCaller(adminSubject))
-	// These have the state before the report of each index, and the reply between its report and its release.
-	unreportedByIndex, replyByIndex := map[uint64]checkProcess{}, map[uint64]confirmation.Reply{}
-	p.node.ShareViews(func(view *protocol.View) {
-		p.child.source = view
-		if p.child.shared, p.child.failure = view.Share(); view.ReadIndex < view.AppliedIndex {
-			unreportedByIndex[view.AppliedIndex] = p.child
-		} else if view.ReleasedIndex < view.ReadIndex {
-			replyByIndex[view.ReadIndex] = p.node.ConfirmRequest()
-		}
-	})
-	index := s.requireWrite(asking, newRevokeWrite(s.newOperationID(), target.GrantId)).Index
-	unreported, reply := unreportedByIndex[index], replyByIndex[index]
-	if unreported.source == nil || reply.IsRefusal() {
-		t.Fatal("the leader did not apply, report and release the revoke in separate steps")
+	target := s.requireGrant(s.machines[0], time.Hour)
+	// These have a replica's state before its report of each index, and a reply between its report and the release.
+	type unreportedState struct {
+		*process
+		checkProcess
 	}
-	batch := startConfirmedBatch(t, asking, reply)
-	if unreported.shared.TryChecks(batch, p.child.rightsBySubject[adminSubject], unreported.source.CheckIndex, p.readClocks, p.child.counts) {
+	unreportedByIndex, replyByIndex := map[uint64]unreportedState{}, map[uint64]confirmation.Reply{}
+	for _, m := range s.machines {
+		p := m.process
+		p.renewRights(newCaller(adminSubject))
+		p.node.ShareViews(func(view *protocol.View) {
+			p.child.source = view
+			if p.child.shared, p.child.failure = view.Share(); view.ReadIndex < view.AppliedIndex {
+				unreportedByIndex[view.AppliedIndex] = unreportedState{p, p.child}
+			} else if view.ReleasedIndex < view.ReadIndex {
+				replyByIndex[view.ReadIndex] = p.node.ConfirmRequest()
+			}
+		})
+	}
+	index := s.requireWrite(s.machines[0], newRevokeWrite(s.newOperationID(), target.GrantId)).Index
+	asking, reply := unreportedByIndex[index], replyByIndex[index]
+	if asking.source == nil || reply.IsRefusal() {
+		t.Fatal("no replica applied, reported and released the revoke in separate steps")
+	}
+	batch := startConfirmedBatch(t, asking.machine, reply)
+	if asking.shared.TryChecks(batch, asking.rightsBySubject[adminSubject], asking.source.CheckIndex, asking.readClocks, asking.counts) {
 		t.Errorf("the check is %+v, expected a wait for the release", batch.Checks[0])
 	}
 }
@@ -201,14 +207,14 @@ func hideImageFromAllButConfirmations(r *imageRun) {
 
 func TestConfirmerExposesAnImageWithinItsLease(t *testing.T) {
 	for _, voterCount := range []int{5, 6} {
-		for _, imageName := range []string{"a1", "a3"} {
+		for imageName, advancesClocks := range map[string]bool{"a1": true, "a2": false, "a3": true} {
 			t.Run(fmt.Sprint(voterCount, " voters, ", imageName), func(t *testing.T) {
 				options := getConfirmedOptions(1, 1)
 				options.VoterCount = voterCount
 				r := startImageRun(t, options, imageName, func(scenario) {})
 				r.requireRevoke(r.getLeader(), r.target)
 				hideImageFromAllButConfirmations(r)
-				r.resumeUnderLoad(true, modeUnary, modeStream)
+				r.resumeUnderLoad(advancesClocks, modeUnary, modeStream)
 			})
 		}
 	}

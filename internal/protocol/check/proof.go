@@ -79,6 +79,9 @@ func (v *View) getProof(batch *Batch, now clock.Reading) (freshness.Proof, *apie
 	if confirmed := &batch.Wait.arrival.confirmation; kind == freshness.Confirmation {
 		horizon.Index = max(horizon.Index, confirmed.ReadIndex)
 		interval = confirmed.CoverInterval(v.narrowOwnInterval(interval, now), v.Floor)
+	} else if kind == freshness.QuorumRound && !confirmed.IsRefusal() && !batch.hasQuorumCheck() {
+		// The call has waited for an index. Its confirmation still bounds the time, often better than a delayed round does.
+		interval.Latest = min(interval.Latest, max(confirmed.Interval.Latest, v.narrowOwnInterval(interval, now).Latest))
 	}
 	return freshness.Proof{
 		Kind:           kind,
@@ -92,7 +95,11 @@ func (v *View) getProof(batch *Batch, now clock.Reading) (freshness.Proof, *apie
 // hasLeaseForAll reports whether a lease covers every check of batch. The round that they waited for may have renewed it.
 func (v *View) hasLeaseForAll(batch *Batch, now clock.Reading) bool {
 	hasLease, _ := v.evaluateLease(&batch.Stamp, now)
-	return hasLease && !slices.ContainsFunc(batch.Checks, func(check Check) bool { return check.Quorum })
+	return hasLease && !batch.hasQuorumCheck()
+}
+
+func (b *Batch) hasQuorumCheck() bool {
+	return slices.ContainsFunc(b.Checks, func(check Check) bool { return check.Quorum })
 }
 
 // evaluateLease reports whether a check with stamp may use the lease, and how much time only its caller saw pass.

@@ -21,6 +21,7 @@ func (e *Exchange) SendRound(
 	request *wire.LeaseRequest,
 ) (round uint64) {
 	round, request.Round = e.holder.StartRound(now, nonce, durations)
+	request.Nonce = nonce
 	request.ExitGraceNanos = int64(sublease.MaxDuration)
 	request.HonoredNanos = int64(durations.Honored)
 	request.Progress = e.getProgress(e.flushedAt)
@@ -61,6 +62,7 @@ func (e *Exchange) HandleRequest(now time.Duration, from Identity, request *wire
 	return &wire.LeaseReply{
 		HolderIncarnation: from.Incarnation,
 		Round:             reply.Round,
+		Nonce:             request.Nonce,
 		BarrierIndex:      reply.BarrierIndex,
 		RoundBarrierIndex: e.grantor.GetBarrier(e.self.HolderID),
 		Granted:           reply.Granted,
@@ -72,7 +74,7 @@ func (e *Exchange) HandleRequest(now time.Duration, from Identity, request *wire
 // HandleReply returns the round of reply and when that was sent, or round 0 unless it is a recent round of this holder.
 func (e *Exchange) HandleReply(now time.Duration, from Identity, reply *wire.LeaseReply) (round uint64, sentAt clock.Reading) {
 	e.HandleProgress(now, from, reply.Progress)
-	round, sentAt = e.holder.FindRound(reply.Round)
+	round, sentAt = e.holder.FindRound(reply.Round, reply.Nonce)
 	if round == 0 || reply.HolderIncarnation != e.self.Incarnation {
 		return 0, clock.Reading{}
 	}

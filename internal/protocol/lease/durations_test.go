@@ -33,7 +33,7 @@ func TestGrantorHonorsEveryUsedLeaseWhateverItsDuration(t *testing.T) {
 			}
 			if random.IntN(4) == 0 {
 				reply := grantor.HandleRequest(now, holderA, requests[max(0, len(requests)-1-random.IntN(3))])
-				reply.Round, _ = holder.FindRound(reply.Round)
+				reply.Round, _ = holder.FindRound(reply.Round, 0)
 				holder.ObserveReply(1, reply)
 			}
 			grantor.AdvanceCleared(now)

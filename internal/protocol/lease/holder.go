@@ -24,8 +24,8 @@ type Reply struct {
 }
 
 type sentRound struct {
-	id     uint64
-	sentAt clock.Reading
+	id, nonce uint64
+	sentAt    clock.Reading
 	// durations are the shortest of this round and all later ones, because the grant of a later round counts for this one.
 	durations Durations
 }
@@ -64,7 +64,7 @@ func (h *Holder) StartRound(now clock.Reading, nonce uint64, durations Durations
 	h.shortenLeases(durations)
 	h.sentRound++
 	id = h.sentRound<<nonceBitCount | nonce%(1<<nonceBitCount)
-	h.sent[h.sentRound%retainedRoundCount] = sentRound{id, now, durations}
+	h.sent[h.sentRound%retainedRoundCount] = sentRound{id, nonce, now, durations}
 	return h.sentRound, id
 }
 
@@ -79,9 +79,10 @@ func (h *Holder) shortenLeases(limit Durations) {
 }
 
 // FindRound returns the round with id and when it was sent, or round 0 if this holder has not sent it recently.
-func (h *Holder) FindRound(id uint64) (round uint64, sentAt clock.Reading) {
+// nonce is the whole nonce of the round, or 0 in a reply of version 0.4.0.
+func (h *Holder) FindRound(id, nonce uint64) (round uint64, sentAt clock.Reading) {
 	round = id >> nonceBitCount
-	if sent := h.sent[round%retainedRoundCount]; sent.id == id {
+	if sent := h.sent[round%retainedRoundCount]; sent.id == id && (nonce == 0 || nonce == sent.nonce) {
 		return round, sent.sentAt
 	}
 	return 0, clock.Reading{}

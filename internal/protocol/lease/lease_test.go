@@ -216,3 +216,14 @@ func TestExitEndsALeaseAfterItsGraceAndForGood(t *testing.T) {
 	expectEqual(t, "cleared within the grace", grantor.AdvanceCleared(grace-1), 10)
 	expectEqual(t, "cleared after the grace", grantor.AdvanceCleared(grace), 20)
 }
+
+func TestReplyMustRepeatTheWholeNonce(t *testing.T) {
+	const nonce = 1<<63 | 5
+	holder := NewHolder(0, 0)
+	sentRound, id := holder.StartRound(clock.Reading{}, nonce, Durations{})
+	for repeatedNonce, expected := range map[uint64]uint64{nonce: sentRound, nonce % (1 << nonceBitCount): 0} {
+		if round, _ := holder.FindRound(id, repeatedNonce); round != expected {
+			t.Errorf("FindRound with the nonce %#x = %d, expected %d", repeatedNonce, round, expected)
+		}
+	}
+}

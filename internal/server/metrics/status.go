@@ -85,6 +85,7 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 		send("log_archive_skipped_entries_total", "Entries that left the voter's Raft log before it had archived them.",
 			prometheus.CounterValue, float64(archive.GetSkippedEntryCount()), nil)
 	}
+	collectProof(status.GetProof(), send)
 	send("phase", "1 for the replica's current phase.", prometheus.GaugeValue, 1, prometheus.Labels{"phase": status.GetPhase()})
 	if !status.GetDetailsWithheld() {
 		sendGauge("grants", "Grants in memory, including ended ones that are retained.", float64(status.GetGrantCount()))
