@@ -37,7 +37,8 @@ var sixVoterMutants = []mutant{
 	{
 		name: "returning voter grants no lease during an expansion",
 		edits: []edit{{
-			"protocol/membership/membership.go", "member != nil && member.Role", "member != nil && member.Role != wire.Member_PROMOTING && member.Role",
+			"protocol/membership/membership.go", "member != nil && member.Role",
+			"member != nil && member.Role != wire.Member_PROMOTING && member.Role",
 		}},
 		scenario:        "TestOneReturningVoterReplacesALostMember",
 		expectedFailure: `is not ready`,
@@ -49,8 +50,10 @@ var sixVoterMutants = []mutant{
 		expectedFailure: `expected a wait for an operator`,
 	},
 	{
-		name:            "cold start counts by the membership of every log",
-		edits:           []edit{{voterSetsPath, "latest, sets = position, nil", "latest = position"}, {voterSetsPath, "position == latest", "true"}},
+		name: "cold start counts by the membership of every log",
+		edits: []edit{
+			{voterSetsPath, "latest, sets = position, nil", "latest = position"}, {voterSetsPath, "position == latest", "true"},
+		},
 		scenario:        "TestColdStartCountsVerifiedDisksAmongTheMembers",
 		expectedFailure: `is not ready`,
 	},
@@ -74,7 +77,7 @@ var sixVoterMutants = []mutant{
 	},
 	{
 		name:            "reply counts in an earlier membership",
-		edits:           []edit{{"protocol/exchange/rounds.go", "max(reply.BarrierIndex, e.applied.Membership.Index)", "max(reply.BarrierIndex, 0)"}},
+		edits:           []edit{{"protocol/exchange/rounds.go", "BarrierIndex, e.applied.Membership.Index)", "BarrierIndex, 0)"}},
 		scenario:        "TestRepliesOfSixVotersRequireTheirMembership",
 		expectedFailure: `below its membership's index`,
 	},
