@@ -381,7 +381,11 @@ type Entitlement struct {
 	// Set by the cluster: the last revision that removed anything. It ended the requests that were pending.
 	NarrowedRevision uint64 `protobuf:"varint,26,opt,name=narrowed_revision,json=narrowedRevision,proto3" json:"narrowed_revision,omitempty"`
 	// Set by the cluster beside issuer. Without it, the author is the updater, or else the creator.
-	Author        *EntitlementAuthor `protobuf:"bytes,27,opt,name=author,proto3" json:"author,omitempty"`
+	Author *EntitlementAuthor `protobuf:"bytes,27,opt,name=author,proto3" json:"author,omitempty"`
+	// A request needs a token whose claim "auth_time" is at most this old. A certificate never meets that.
+	MaxSignInAge *durationpb.Duration `protobuf:"bytes,28,opt,name=max_sign_in_age,json=maxSignInAge,proto3" json:"max_sign_in_age,omitempty"`
+	// A regular expression in RE2 syntax, such as "INC-[0-9]+". The justification of a request must contain a match.
+	TicketPattern string `protobuf:"bytes,29,opt,name=ticket_pattern,json=ticketPattern,proto3" json:"ticket_pattern,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -554,6 +558,20 @@ func (x *Entitlement) GetAuthor() *EntitlementAuthor {
 		return x.Author
 	}
 	return nil
+}
+
+func (x *Entitlement) GetMaxSignInAge() *durationpb.Duration {
+	if x != nil {
+		return x.MaxSignInAge
+	}
+	return nil
+}
+
+func (x *Entitlement) GetTicketPattern() string {
+	if x != nil {
+		return x.TicketPattern
+	}
+	return ""
 }
 
 // EntitlementAuthor is the issuer on whose authority an entitlement grants.
@@ -1883,7 +1901,7 @@ const file_grantd_v1_elevation_proto_rawDesc = "" +
 	"\bresource\x18\x01 \x01(\tR\bresource\x12\x18\n" +
 	"\aactions\x18\x02 \x03(\tR\aactions\x12#\n" +
 	"\rhas_wildcards\x18\x03 \x01(\bR\fhasWildcards\x12\x19\n" +
-	"\bgrant_id\x18\x04 \x01(\tR\agrantId\"\xcc\x06\n" +
+	"\bgrant_id\x18\x04 \x01(\tR\agrantId\"\xb5\a\n" +
 	"\vEntitlement\x12%\n" +
 	"\x0eentitlement_id\x18\x01 \x01(\tR\rentitlementId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12 \n" +
@@ -1909,7 +1927,9 @@ const file_grantd_v1_elevation_proto_rawDesc = "" +
 	"\brevision\x18\x18 \x01(\x04R\brevision\x12\x18\n" +
 	"\aupdater\x18\x19 \x01(\tR\aupdater\x12+\n" +
 	"\x11narrowed_revision\x18\x1a \x01(\x04R\x10narrowedRevision\x124\n" +
-	"\x06author\x18\x1b \x01(\v2\x1c.grantd.v1.EntitlementAuthorR\x06author\"\xea\x01\n" +
+	"\x06author\x18\x1b \x01(\v2\x1c.grantd.v1.EntitlementAuthorR\x06author\x12@\n" +
+	"\x0fmax_sign_in_age\x18\x1c \x01(\v2\x19.google.protobuf.DurationR\fmaxSignInAge\x12%\n" +
+	"\x0eticket_pattern\x18\x1d \x01(\tR\rticketPattern\"\xea\x01\n" +
 	"\x11EntitlementAuthor\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12N\n" +
 	"\x15credential_expires_at\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x13credentialExpiresAt\x12-\n" +
@@ -2104,36 +2124,37 @@ var file_grantd_v1_elevation_proto_depIdxs = []int32{
 	3,  // 4: grantd.v1.Entitlement.issuer:type_name -> grantd.v1.Principals
 	4,  // 5: grantd.v1.Entitlement.additional_resources:type_name -> grantd.v1.ResourceAccess
 	6,  // 6: grantd.v1.Entitlement.author:type_name -> grantd.v1.EntitlementAuthor
-	25, // 7: grantd.v1.EntitlementAuthor.credential_expires_at:type_name -> google.protobuf.Timestamp
-	0,  // 8: grantd.v1.AccessRequest.state:type_name -> grantd.v1.AccessRequest.State
-	24, // 9: grantd.v1.AccessRequest.ttl:type_name -> google.protobuf.Duration
-	8,  // 10: grantd.v1.AccessRequest.approvals:type_name -> grantd.v1.Review
-	8,  // 11: grantd.v1.AccessRequest.closure:type_name -> grantd.v1.Review
-	25, // 12: grantd.v1.AccessRequest.created_at:type_name -> google.protobuf.Timestamp
-	25, // 13: grantd.v1.AccessRequest.approval_deadline:type_name -> google.protobuf.Timestamp
-	25, // 14: grantd.v1.AccessRequest.expires_at:type_name -> google.protobuf.Timestamp
-	4,  // 15: grantd.v1.AccessRequest.additional_resources:type_name -> grantd.v1.ResourceAccess
-	25, // 16: grantd.v1.AccessRequest.notified_at:type_name -> google.protobuf.Timestamp
-	25, // 17: grantd.v1.AccessRequest.outcome_notified_at:type_name -> google.protobuf.Timestamp
-	25, // 18: grantd.v1.AccessRequest.membership_expires_at:type_name -> google.protobuf.Timestamp
-	25, // 19: grantd.v1.Review.time:type_name -> google.protobuf.Timestamp
-	5,  // 20: grantd.v1.CreateEntitlementRequest.entitlement:type_name -> grantd.v1.Entitlement
-	5,  // 21: grantd.v1.UpdateEntitlementRequest.entitlement:type_name -> grantd.v1.Entitlement
-	24, // 22: grantd.v1.RequestAccessRequest.ttl:type_name -> google.protobuf.Duration
-	4,  // 23: grantd.v1.RequestAccessRequest.max_access:type_name -> grantd.v1.ResourceAccess
-	1,  // 24: grantd.v1.ListEntitlementsRequest.scope:type_name -> grantd.v1.ListEntitlementsRequest.Scope
-	5,  // 25: grantd.v1.ListEntitlementsResponse.entitlements:type_name -> grantd.v1.Entitlement
-	23, // 26: grantd.v1.ListEntitlementsResponse.refusals:type_name -> grantd.v1.ListEntitlementsResponse.RefusalsEntry
-	7,  // 27: grantd.v1.GetRequestResponse.request:type_name -> grantd.v1.AccessRequest
-	2,  // 28: grantd.v1.ListRequestsRequest.scope:type_name -> grantd.v1.ListRequestsRequest.Scope
-	7,  // 29: grantd.v1.ListRequestsResponse.requests:type_name -> grantd.v1.AccessRequest
-	25, // 30: grantd.v1.WhoAmIResponse.credential_expires_at:type_name -> google.protobuf.Timestamp
-	25, // 31: grantd.v1.WhoAmIResponse.time_floor:type_name -> google.protobuf.Timestamp
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	24, // 7: grantd.v1.Entitlement.max_sign_in_age:type_name -> google.protobuf.Duration
+	25, // 8: grantd.v1.EntitlementAuthor.credential_expires_at:type_name -> google.protobuf.Timestamp
+	0,  // 9: grantd.v1.AccessRequest.state:type_name -> grantd.v1.AccessRequest.State
+	24, // 10: grantd.v1.AccessRequest.ttl:type_name -> google.protobuf.Duration
+	8,  // 11: grantd.v1.AccessRequest.approvals:type_name -> grantd.v1.Review
+	8,  // 12: grantd.v1.AccessRequest.closure:type_name -> grantd.v1.Review
+	25, // 13: grantd.v1.AccessRequest.created_at:type_name -> google.protobuf.Timestamp
+	25, // 14: grantd.v1.AccessRequest.approval_deadline:type_name -> google.protobuf.Timestamp
+	25, // 15: grantd.v1.AccessRequest.expires_at:type_name -> google.protobuf.Timestamp
+	4,  // 16: grantd.v1.AccessRequest.additional_resources:type_name -> grantd.v1.ResourceAccess
+	25, // 17: grantd.v1.AccessRequest.notified_at:type_name -> google.protobuf.Timestamp
+	25, // 18: grantd.v1.AccessRequest.outcome_notified_at:type_name -> google.protobuf.Timestamp
+	25, // 19: grantd.v1.AccessRequest.membership_expires_at:type_name -> google.protobuf.Timestamp
+	25, // 20: grantd.v1.Review.time:type_name -> google.protobuf.Timestamp
+	5,  // 21: grantd.v1.CreateEntitlementRequest.entitlement:type_name -> grantd.v1.Entitlement
+	5,  // 22: grantd.v1.UpdateEntitlementRequest.entitlement:type_name -> grantd.v1.Entitlement
+	24, // 23: grantd.v1.RequestAccessRequest.ttl:type_name -> google.protobuf.Duration
+	4,  // 24: grantd.v1.RequestAccessRequest.max_access:type_name -> grantd.v1.ResourceAccess
+	1,  // 25: grantd.v1.ListEntitlementsRequest.scope:type_name -> grantd.v1.ListEntitlementsRequest.Scope
+	5,  // 26: grantd.v1.ListEntitlementsResponse.entitlements:type_name -> grantd.v1.Entitlement
+	23, // 27: grantd.v1.ListEntitlementsResponse.refusals:type_name -> grantd.v1.ListEntitlementsResponse.RefusalsEntry
+	7,  // 28: grantd.v1.GetRequestResponse.request:type_name -> grantd.v1.AccessRequest
+	2,  // 29: grantd.v1.ListRequestsRequest.scope:type_name -> grantd.v1.ListRequestsRequest.Scope
+	7,  // 30: grantd.v1.ListRequestsResponse.requests:type_name -> grantd.v1.AccessRequest
+	25, // 31: grantd.v1.WhoAmIResponse.credential_expires_at:type_name -> google.protobuf.Timestamp
+	25, // 32: grantd.v1.WhoAmIResponse.time_floor:type_name -> google.protobuf.Timestamp
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_grantd_v1_elevation_proto_init() }

@@ -54,6 +54,8 @@ func (f *benchFlags) addSharedFlags(command *cobra.Command) {
 	flags.BoolVar(&f.isJSON, "json", false, "print one JSON object, with a series per second")
 	flags.Float64Var(&f.scale, "scale", 1, "multiply the workload's grants, rates and hosts by this `factor`")
 	flags.IntVar(&overrides.GrantCount, "grants", 0, "the number of live grants (default: the workload's)")
+	flags.BoolVar(&overrides.HasConditions, "conditions", false, "put a condition on every grant, and a context in every check")
+	flags.IntVar(&overrides.DenyRuleCount, "deny-rules", 0, "add `N` deny rules on the checked paths, for another action")
 	flags.IntVar(&overrides.GroupCount, "groups", 0, "give any workload the data of teams, with `N` groups")
 	flags.DurationVar(&overrides.Duration, "duration", 0, "the measured time, or that of one step (default: the workload's)")
 	flags.Float64Var(&overrides.CheckRate, "check-rate", 0, "checks per second over all sites (default: the workload's)")
@@ -196,6 +198,8 @@ func (f *benchFlags) getWorkload(command *cobra.Command) (bench.Workload, error)
 	if f.setup.AgentCount > 0 {
 		workload.Interface, workload.ConnectionCount = bench.InterfaceGRPC, max(minBenchConnections, 2*f.setup.AgentCount)
 	}
+	overrideIfGiven(command, "conditions", &workload.HasConditions, f.overrides.HasConditions)
+	overrideIfGiven(command, "deny-rules", &workload.DenyRuleCount, f.overrides.DenyRuleCount)
 	overrideIfGiven(command, "groups", &workload.GroupCount, f.overrides.GroupCount)
 	if f.overrides.Interface == bench.InterfaceInProcess {
 		workload.ConnectionCount = 1

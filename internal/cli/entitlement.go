@@ -7,11 +7,13 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/client"
+	"polaris.example/grantd/internal/base/duration"
 )
 
 func newEntitlementCommand() *cobra.Command {
@@ -56,6 +58,9 @@ func newEntitlementCreateCommand() *cobra.Command {
 type entitlementSettings struct {
 	maxTTL, approvalTimeout durationValue
 	addedResources          []string
+	// These are nil unless their flags are given.
+	maxSignInAge  *time.Duration
+	ticketPattern *string
 }
 
 // addEntitlementSettingFlags binds the flags that need no conversion to definition.
@@ -69,6 +74,16 @@ func addEntitlementSettingFlags(command *cobra.Command, definition *pb.Entitleme
 	flags.BoolVar(&definition.BreakGlass, "break-glass", false, "grant requests at once, and flag them in the audit log")
 	flags.Var(&settings.maxTTL, "max-ttl", "the longest lifetime of a grant; 15m for a new entitlement")
 	flags.Var(&settings.approvalTimeout, "approval-timeout", "how long a request waits for approvals; 1h for a new entitlement")
+	flags.Func("max-sign-in-age", "a request needs a sign-in within this `duration`; empty for none", func(text string) (err error) {
+		if settings.maxSignInAge = new(time.Duration); text != "" {
+			*settings.maxSignInAge, err = duration.Parse(text)
+		}
+		return err
+	})
+	flags.Func("ticket-pattern", "a justification must contain a match of this `regexp`; empty for none", func(text string) error {
+		settings.ticketPattern = &text
+		return nil
+	})
 	flags.StringVar(&definition.Description, "description", "", "`text` that requesters see")
 	return settings
 }
@@ -76,6 +91,12 @@ func addEntitlementSettingFlags(command *cobra.Command, definition *pb.Entitleme
 func (s *entitlementSettings) applyTo(definition *pb.Entitlement) error {
 	definition.MaxTtl = cmp.Or(s.maxTTL.toProto(), definition.MaxTtl)
 	definition.ApprovalTimeout = cmp.Or(s.approvalTimeout.toProto(), definition.ApprovalTimeout)
+	if s.ticketPattern != nil {
+		definition.TicketPattern = *s.ticketPattern
+	}
+	if s.maxSignInAge != nil {
+		definition.MaxSignInAge = (*durationValue)(s.maxSignInAge).toProto()
+	}
 	for _, text := range s.addedResources {
 		actions, resource, hasSeparator := strings.Cut(text, "=")
 		if !hasSeparator {
@@ -188,6 +209,10 @@ func (t *table) addEntitlementFields(e *pb.Entitlement) {
 	t.addField("Entitlement ID", e.GetEntitlementId())
 	t.addField("Name", e.GetName())
 	t.addField("Description", e.GetDescription())
+	t.addField("Ticket pattern", e.GetTicketPattern())
+	if e.GetMaxSignInAge() != nil {
+		t.addField("Max sign-in age", e.GetMaxSignInAge().AsDuration().String())
+	}
 	t.addField("Actions", formatActions(e.GetActions(), e.GetActionSets()))
 	t.addField("Resource", e.GetResource())
 	t.addAdditionalResourceFields(e.GetAdditionalResources())

@@ -71,6 +71,7 @@ Until "grantd logout", the other commands call this cluster as the person who
 signed in, unless they are given --cert-file or --token-file.`,
 	}
 	flags := command.Flags()
+	flags.BoolVar(&options.Reauthenticates, "reauthenticate", false, "enter the credentials again, for a request that needs a recent sign-in")
 	flags.BoolVar(&options.UseDeviceFlow, "device", false, "show a code to enter in a browser on any machine")
 	flags.BoolVar(&isBrowserDisabled, "no-browser", false, "print the sign-in URL without opening it")
 	flags.IntVar(&options.CallbackPort, "callback-port", 0, "the loopback `port` that the browser returns to; default any free one")

@@ -346,8 +346,10 @@ type Caller struct {
 	AncestorCount uint32 `protobuf:"varint,22,opt,name=ancestor_count,json=ancestorCount,proto3" json:"ancestor_count,omitempty"`
 	// The digests of a token's immutable claims "sub" and "oid".
 	UserIdDigests [][]byte `protobuf:"bytes,23,rep,name=user_id_digests,json=userIdDigests,proto3" json:"user_id_digests,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// A token's "auth_time", or 0.
+	SignedInUnixNanos int64 `protobuf:"fixed64,24,opt,name=signed_in_unix_nanos,json=signedInUnixNanos,proto3" json:"signed_in_unix_nanos,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Caller) Reset() {
@@ -462,6 +464,13 @@ func (x *Caller) GetUserIdDigests() [][]byte {
 		return x.UserIdDigests
 	}
 	return nil
+}
+
+func (x *Caller) GetSignedInUnixNanos() int64 {
+	if x != nil {
+		return x.SignedInUnixNanos
+	}
+	return 0
 }
 
 // Membership maps Raft IDs to nodes.
@@ -764,7 +773,7 @@ const file_grantd_wire_v1_log_proto_rawDesc = "" +
 	"\x0fOrderConstraint\x12\x1f\n" +
 	"\vwrite_index\x18\x01 \x01(\rR\n" +
 	"writeIndex\x12,\n" +
-	"\x12later_operation_id\x18\x02 \x01(\tR\x10laterOperationId\"\x94\x04\n" +
+	"\x12later_operation_id\x18\x02 \x01(\tR\x10laterOperationId\"\xc5\x04\n" +
 	"\x06Caller\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x16\n" +
 	"\x06groups\x18\x02 \x03(\tR\x06groups\x12-\n" +
@@ -778,7 +787,8 @@ const file_grantd_wire_v1_log_proto_rawDesc = "" +
 	"\x11issued_unix_nanos\x18\x14 \x01(\x10R\x0fissuedUnixNanos\x12\x19\n" +
 	"\btoken_id\x18\x15 \x01(\tR\atokenId\x12%\n" +
 	"\x0eancestor_count\x18\x16 \x01(\rR\rancestorCount\x12&\n" +
-	"\x0fuser_id_digests\x18\x17 \x03(\fR\ruserIdDigestsB\x1d\n" +
+	"\x0fuser_id_digests\x18\x17 \x03(\fR\ruserIdDigests\x12/\n" +
+	"\x14signed_in_unix_nanos\x18\x18 \x01(\x10R\x11signedInUnixNanosB\x1d\n" +
 	"\x1b_leaf_not_before_unix_nanos\"T\n" +
 	"\n" +
 	"Membership\x12\x14\n" +

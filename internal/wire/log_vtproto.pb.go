@@ -282,6 +282,14 @@ func (m *Caller) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SignedInUnixNanos != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SignedInUnixNanos))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc1
+	}
 	if len(m.UserIdDigests) > 0 {
 		for iNdEx := len(m.UserIdDigests) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.UserIdDigests[iNdEx])
@@ -814,6 +822,9 @@ func (m *Caller) SizeVT() (n int) {
 			l = len(b)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.SignedInUnixNanos != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1792,6 +1803,16 @@ func (m *Caller) UnmarshalVT(dAtA []byte) error {
 			m.UserIdDigests = append(m.UserIdDigests, make([]byte, postIndex-iNdEx))
 			copy(m.UserIdDigests[len(m.UserIdDigests)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 24:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SignedInUnixNanos", wireType)
+			}
+			m.SignedInUnixNanos = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SignedInUnixNanos = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

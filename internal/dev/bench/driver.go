@@ -127,6 +127,9 @@ func (d *Driver) newRandom() *rand.Rand {
 
 // LoadGrants writes the initial grants in batches. onProgress, if not nil, is called concurrently with the size of each.
 func (d *Driver) LoadGrants(ctx context.Context, onProgress func(grantCount int)) error {
+	if err := d.loadPolicy(ctx); err != nil {
+		return err
+	}
 	if err := d.loadTeams(ctx); err != nil {
 		return err
 	}

@@ -62,6 +62,7 @@ type population struct {
 	subjects          []subjectState
 	busyKeys          busyKeys
 	teams             teams
+	conditions        conditionalLoad
 	lastNumber        atomic.Uint32
 	// cascadeParent is the grant that the fault mass-endings revokes. It is set before the load, whose other writes avoid it.
 	cascadeParent grantNumber
@@ -92,6 +93,8 @@ func newPopulation(workload *Workload, namespace, caller string) *population {
 		grants:   make([]grantState, workload.getCapacity()+1),
 		subjects: make([]subjectState, subjectCount),
 		teams:    newTeams(workload, namespace, subjectCount),
+
+		conditions: newConditionalLoad(workload),
 	}
 }
 
@@ -194,7 +197,7 @@ func (p *population) newQuery(n grantNumber, variation uint32) client.Query {
 	if actions := getActions(n); !n.isParent() {
 		action = actions[int(variation>>16)%len(actions)]
 	}
-	return client.Query{Subject: p.getSubject(n), Action: action, Resource: string(resource)}
+	return client.Query{Subject: p.getSubject(n), Action: action, Resource: string(resource), Context: p.conditions.selectContext(variation)}
 }
 
 // newGrantWrite returns the write that creates n. A delegation for which no parent is live becomes a root grant.
@@ -225,6 +228,7 @@ func (p *population) newWriteUnderParent(n, parent grantNumber, lifetime time.Du
 			Resource:    resource,
 			Actions:     actions,
 			ActionSets:  sets,
+			Condition:   p.conditions.conditionName,
 			Ttl:         durationpb.New(lifetime),
 		}
 		if n.isParent() {

@@ -65,7 +65,11 @@ type Workload struct {
 	BusyHostShare float64
 	// QuorumShare is the fraction of checks with CONSISTENCY_QUORUM.
 	QuorumShare float64
-	Seed        uint64
+	// HasConditions puts a condition on every grant, and a context in every check.
+	HasConditions bool
+	// DenyRuleCount is the number of deny rules. They cover checked paths, but no checked action.
+	DenyRuleCount int
+	Seed          uint64
 }
 
 // The names of the workloads.

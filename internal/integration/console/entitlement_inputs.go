@@ -27,6 +27,10 @@ func listEntitlementInputs(e *pb.Entitlement) []input {
 	if e.GetBreakGlass() {
 		breakGlass.Value = "on"
 	}
+	maxSignInAge := ""
+	if e.GetMaxSignInAge() != nil {
+		maxSignInAge = formatDuration(e.GetMaxSignInAge())
+	}
 	return slices.Concat([]input{
 		{Kind: textInput, Name: "description", Label: "Description", Value: e.GetDescription(), IsWide: true},
 		{
@@ -46,6 +50,8 @@ func listEntitlementInputs(e *pb.Entitlement) []input {
 		{Kind: textInput, Name: "approval_timeout", Label: "Approval timeout", Value: formatDuration(e.GetApprovalTimeout()), IsRequired: true},
 		{Kind: textInput, Name: "required_approvals", Label: "Required approvals", Value: fmt.Sprint(e.GetRequiredApprovals()), IsRequired: true},
 		breakGlass,
+		{Kind: textInput, Name: "max_sign_in_age", Label: "Maximum age of the sign-in", Value: maxSignInAge, Hint: "Optional, such as 10m"},
+		{Kind: nameInput, Name: "ticket_pattern", Label: "Ticket pattern", Value: e.GetTicketPattern(), Hint: "Optional, such as INC-[0-9]+"},
 	}, listPrincipalInputs(e), []input{reasonInput})
 }
 
@@ -90,6 +96,11 @@ func parseEntitlement(values url.Values) (*pb.Entitlement, error) {
 		Actions: splitList(values.Get("actions")), ActionSets: splitList(values.Get("action_sets")),
 		Requesters: requesters, Approvers: approvers,
 		MaxTtl: maxTTL, ApprovalTimeout: approvalTimeout, RequiredApprovals: uint32(approvalCount), BreakGlass: values.Get("break_glass") != "",
+		TicketPattern: values.Get("ticket_pattern"),
+	}
+	var ageError error
+	if strings.TrimSpace(values.Get("max_sign_in_age")) != "" {
+		definition.MaxSignInAge, ageError = parseDurationField(values, "max_sign_in_age")
 	}
 	if definition.BreakGlass && approvers.SizeVT() == 0 {
 		definition.RequiredApprovals = 0 // The checkbox says "no approval", and the count has a default of 1.
@@ -105,7 +116,7 @@ func parseEntitlement(values url.Values) (*pb.Entitlement, error) {
 			&pb.ResourceAccess{Resource: resource, Actions: splitList(actions)},
 		)
 	}
-	return definition, cmp.Or(ttlError, timeoutError, countError, requestersError, approversError)
+	return definition, cmp.Or(ttlError, timeoutError, ageError, countError, requestersError, approversError)
 }
 
 func parsePrincipals(values url.Values, role string) (*pb.Principals, error) {

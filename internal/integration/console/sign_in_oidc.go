@@ -109,7 +109,8 @@ func (s *oidcSignIn) startFlow(writer http.ResponseWriter, request *http.Request
 	if err := flowCookie.setValue(writer, request, saved.Encode()); err != nil {
 		return err
 	}
-	http.Redirect(writer, request, flow.GetAuthorizationURL(client), http.StatusSeeOther)
+	options := oidc.ListSignInOptions(request.URL.Query().Has("reauthenticate"))
+	http.Redirect(writer, request, flow.GetAuthorizationURL(client, options...), http.StatusSeeOther)
 	return nil
 }
 

@@ -63,6 +63,8 @@ type Options struct {
 	ProviderCAFile string
 	// UseDeviceFlow lets the person sign in with a browser on another machine.
 	UseDeviceFlow bool
+	// Reauthenticates makes the provider ask for the credentials even if it has a session.
+	Reauthenticates bool
 	// CallbackPort is the loopback port of the browser flow; 0 picks a free one.
 	CallbackPort int
 	// ShowURL presents the page to open. userCode is set in the device flow.
@@ -136,7 +138,7 @@ func runBrowserFlow(ctx context.Context, client *oauth2.Config, options Options)
 	go func() { _ = server.Serve(listener) }() // It ends with Close.
 	defer server.Close()
 
-	options.ShowURL(flow.GetAuthorizationURL(client), "")
+	options.ShowURL(flow.GetAuthorizationURL(client, oidc.ListSignInOptions(options.Reauthenticates)...), "")
 	select {
 	case query := <-callbacks:
 		return flow.RedeemCode(ctx, client, query)
@@ -150,7 +152,7 @@ func runDeviceFlow(ctx context.Context, client *oauth2.Config, options Options) 
 	if client.Endpoint.DeviceAuthURL == "" {
 		return nil, errors.New("the identity provider does not offer the device flow")
 	}
-	authorization, err := client.DeviceAuth(ctx)
+	authorization, err := client.DeviceAuth(ctx, oidc.ListSignInOptions(options.Reauthenticates)...)
 	if err != nil {
 		return nil, fmt.Errorf("start the device flow: %w", err)
 	}

@@ -50,6 +50,9 @@ func mapClaims(settings *config.OIDC, token *gooidc.IDToken) (*wire.Caller, erro
 	if registered.IssuedAt != nil {
 		caller.IssuedUnixNanos = int64(model.NewTime(getIssueTime(registered, claims)))
 	}
+	if seconds, isNumber := claims["auth_time"].(float64); isNumber {
+		caller.SignedInUnixNanos = int64(model.NewTime(time.Unix(int64(seconds), 0)))
+	}
 	for _, claim := range []string{"sub", "oid"} {
 		// An ID that equals the name passes to the next user with it.
 		if id, _ := claims[claim].(string); id != "" && !strings.EqualFold(settings.SubjectPrefix+id, subject) {

@@ -27,8 +27,17 @@ func NewCodeFlow() CodeFlow {
 }
 
 // GetAuthorizationURL returns the provider's page to which the browser is sent.
-func (f CodeFlow) GetAuthorizationURL(client *oauth2.Config) string {
-	return client.AuthCodeURL(f.State, gooidc.Nonce(f.Nonce), oauth2.S256ChallengeOption(f.CodeVerifier))
+func (f CodeFlow) GetAuthorizationURL(client *oauth2.Config, options ...oauth2.AuthCodeOption) string {
+	return client.AuthCodeURL(f.State, append(options, gooidc.Nonce(f.Nonce), oauth2.S256ChallengeOption(f.CodeVerifier))...)
+}
+
+// ListSignInOptions returns, if reauthenticates is set, the parameters that make a provider
+// authenticate the person in spite of its own session, and state that time in the claim "auth_time".
+func ListSignInOptions(reauthenticates bool) []oauth2.AuthCodeOption {
+	if !reauthenticates {
+		return nil
+	}
+	return []oauth2.AuthCodeOption{oauth2.SetAuthURLParam("max_age", "0"), oauth2.SetAuthURLParam("prompt", "login")}
 }
 
 // MatchesCallback reports whether query is the provider's answer to this flow.

@@ -69,6 +69,7 @@ func validateDefinition(definition *pb.Entitlement) *apierror.Error {
 		validation.ValidateDuration("entitlement.approval_timeout", definition.GetApprovalTimeout(), 1, maxApprovalTimeout),
 		validateApprovalRule(definition),
 		validateBundle(definition),
+		validateRequirements(definition),
 	)
 }
 
@@ -232,7 +233,7 @@ func RevokeEntitlement(e *execution.Context, target entity.Entitlement) {
 }
 
 func (o createEntitlementOperation) ValidateProposal() *apierror.Error {
-	return validateDefinitionWildcards(o.GetEntitlement())
+	return cmp.Or(validateDefinitionWildcards(o.GetEntitlement()), validateTicketPattern(o.GetEntitlement().GetTicketPattern()))
 }
 
 func validateDefinitionWildcards(definition *pb.Entitlement) *apierror.Error {

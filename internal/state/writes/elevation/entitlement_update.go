@@ -1,6 +1,7 @@
 package elevation
 
 import (
+	"cmp"
 	"slices"
 
 	pb "polaris.example/grantd/api/grantdv1"
@@ -29,7 +30,7 @@ func (o updateEntitlementOperation) ValidateRequest() *apierror.Error {
 }
 
 func (o updateEntitlementOperation) ValidateProposal() *apierror.Error {
-	return validateDefinitionWildcards(o.GetEntitlement())
+	return cmp.Or(validateDefinitionWildcards(o.GetEntitlement()), validateTicketPattern(o.GetEntitlement().GetTicketPattern()))
 }
 
 func (o updateEntitlementOperation) FindFormat3Feature() string {
@@ -112,5 +113,6 @@ func isWidened(previous, updated entity.Entitlement) bool {
 func coversRequests(outer, inner entity.Entitlement) bool {
 	isMissing := func(part *pb.ResourceAccess) bool { return checkWithinParts(part, outer.ListParts()) != nil }
 	return entity.CoversPrincipals(outer.Requesters, inner.Requesters) && outer.RequiredApprovals <= inner.RequiredApprovals &&
-		outer.MaxTtl.AsDuration() >= inner.MaxTtl.AsDuration() && !slices.ContainsFunc(inner.ListParts(), isMissing)
+		outer.MaxTtl.AsDuration() >= inner.MaxTtl.AsDuration() && !slices.ContainsFunc(inner.ListParts(), isMissing) &&
+		coversRequirements(outer, inner)
 }

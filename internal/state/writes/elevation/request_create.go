@@ -140,7 +140,7 @@ func (o requestAccessOperation) ExecuteWrite(e *execution.Context) *apierror.Err
 	if refusal = cmp.Or(
 		checkEntitlementActive(e, source, source.RequiredApprovals == 0),
 		checkWithinEntitlement(e, q, source, allowed), o.checkMaxAccess(e, q), refusal, quotaRefusal,
-		checkApproversExist(e, source.Entitlement),
+		checkApproversExist(e, source.Entitlement), checkRequirements(e, q, source),
 	); refusal != nil {
 		return refusal
 	}

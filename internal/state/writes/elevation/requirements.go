@@ -1,0 +1,95 @@
+package elevation
+
+import (
+	"cmp"
+	"fmt"
+	"regexp"
+	"regexp/syntax"
+	"time"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/state/entity"
+	"polaris.example/grantd/internal/state/execution"
+	"polaris.example/grantd/internal/state/validation"
+)
+
+const (
+	signInAgeField, ticketPatternField = "entitlement.max_sign_in_age", "entitlement.ticket_pattern"
+	// These bound the work of matching a ticket pattern in Apply.
+	maxTicketPatternBytes, maxTicketInstructionCount = 256, 256
+	// maxSignInLead is how far the identity provider's clock may be ahead of the cluster's.
+	maxSignInLead = time.Minute
+)
+
+func validateRequirements(definition *pb.Entitlement) *apierror.Error {
+	return cmp.Or(validation.ValidateDuration(signInAgeField, definition.GetMaxSignInAge(), time.Second, entity.MaxMaxTTL),
+		model.ValidateText(ticketPatternField, definition.GetTicketPattern(), maxTicketPatternBytes))
+}
+
+// validateTicketPattern precedes the proposal, so that no outcome has an error text of package regexp.
+func validateTicketPattern(pattern string) *apierror.Error {
+	parsed, err := syntax.Parse(pattern, syntax.Perl)
+	if err != nil {
+		return apierror.NewInvalid(ticketPatternField, "%v", err)
+	}
+	if program, err := syntax.Compile(parsed.Simplify()); err != nil || len(program.Inst) > maxTicketInstructionCount {
+		return apierror.NewForField(apierror.LimitExceeded, ticketPatternField,
+			"%s compiles to more than %d instructions; lower its repetition counts", model.Quote(pattern), maxTicketInstructionCount)
+	}
+	if isMatch, _ := regexp.MatchString(pattern, ""); isMatch && pattern != "" {
+		return apierror.NewInvalid(ticketPatternField, "%s matches empty text, so it would require no ticket", model.Quote(pattern))
+	}
+	return nil
+}
+
+func findRequirementField(definition *pb.Entitlement) string {
+	switch {
+	case definition.GetMaxSignInAge() != nil:
+		return signInAgeField
+	case definition.GetTicketPattern() != "":
+		return ticketPatternField
+	default:
+		return ""
+	}
+}
+
+func (o createEntitlementOperation) FindFormat5Feature() string {
+	return findRequirementField(o.Entitlement)
+}
+
+func (o updateEntitlementOperation) FindFormat5Feature() string {
+	return findRequirementField(o.Entitlement)
+}
+
+// checkRequirements refuses a request without the ticket or the recent sign-in that source requires.
+func checkRequirements(e *execution.Context, q entity.Request, source entity.Entitlement) *apierror.Error {
+	if source.TicketPattern != "" {
+		e.Meter.CountSteps(len(q.Justification))
+		if hasTicket, _ := regexp.MatchString(source.TicketPattern, q.Justification); !hasTicket {
+			return apierror.NewForField(apierror.FailedPrecondition, "justification",
+				"must name a ticket that matches %q, which entitlement %q requires", source.TicketPattern, source.Name)
+		}
+	}
+	if source.MaxSignInAge == nil {
+		return nil
+	}
+	signedInAt, maxAge := model.Time(e.Caller.GetSignedInUnixNanos()), source.MaxSignInAge.AsDuration()
+	if age := e.Interval.Latest.Sub(signedInAt); signedInAt != 0 && -maxSignInLead <= age && age <= maxAge {
+		return nil
+	}
+	actual := fmt.Sprintf("the caller signed in at %s", signedInAt)
+	if signedInAt == 0 {
+		actual = `the credential has no claim "auth_time"`
+	}
+	return apierror.New(apierror.FailedPrecondition,
+		`entitlement %q requires a sign-in within the last %s, and %s; sign in again, such as with "grantd login --reauthenticate"`,
+		source.Name, maxAge, actual)
+}
+
+// coversRequirements reports whether outer accepts every ticket and sign-in that inner does.
+func coversRequirements(outer, inner entity.Entitlement) bool {
+	return (outer.TicketPattern == "" || outer.TicketPattern == inner.TicketPattern) &&
+		(outer.MaxSignInAge == nil || inner.MaxSignInAge != nil && outer.MaxSignInAge.AsDuration() >= inner.MaxSignInAge.AsDuration())
+}

@@ -1,0 +1,55 @@
+package elevation_test
+
+import (
+	"testing"
+	"time"
+
+	"polaris.example/grantd/internal/base/testutil"
+	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/state"
+	"polaris.example/grantd/internal/state/statetest"
+)
+
+const guardedEntitlementFields = `name: "db" requesters {subjects: "alice"} resource: "db" actions: "read" `
+
+func TestRequestNeedsATicketAndARecentSignIn(t *testing.T) {
+	f := statetest.NewFixture(t)
+	f.RunWrite("admin", `create_entitlement {entitlement {%s max_sign_in_age {seconds: 600} ticket_pattern: "INC-[0-9]+"}}`,
+		guardedEntitlementFields)
+	for _, test := range []struct {
+		justification      string
+		signedInAt         model.Time
+		expected, fragment string
+	}{
+		{"x", f.Now, apierror.FailedPrecondition, "must name a ticket"},
+		{"INC-7", 0, apierror.FailedPrecondition, "auth_time"},
+		{"INC-7", f.Now.Add(-10 * time.Minute), apierror.FailedPrecondition, "signed in at"},
+		{"INC-7", f.Now.Add(time.Hour), apierror.FailedPrecondition, "signed in at"},
+		{"see INC-7", f.Now.Add(-9 * time.Minute), statetest.Succeeded, ""},
+	} {
+		caller := statetest.NewCaller("alice")
+		caller.SignedInUnixNanos = int64(test.signedInAt)
+		write := f.ParseWrite(`request_access {entitlement: "db" justification: %q}`, test.justification)
+		f.ExpectWriteBy(caller, write, test.expected, test.fragment)
+	}
+}
+
+func TestAddedRequirementNarrowsAnEntitlement(t *testing.T) {
+	for _, field := range []string{`max_sign_in_age {seconds: 600}`, `ticket_pattern: "INC-"`} {
+		f := statetest.NewFixture(t)
+		id := f.RunWrite("admin", `create_entitlement {entitlement {%s}}`, guardedEntitlementFields).Entitlement.EntitlementId
+		updated := f.RunWrite("admin", `update_entitlement {entitlement {entitlement_id: %q %s}}`, id, guardedEntitlementFields+field)
+		testutil.RequireEqual(t, "narrowed_revision after "+field, updated.Entitlement.NarrowedRevision, 1)
+	}
+}
+
+func TestUnsuitableTicketPatternsAreRefused(t *testing.T) {
+	f := statetest.NewFixture(t)
+	for pattern, expected := range map[string]string{
+		"INC-[": apierror.InvalidArgument, "(INC)?": apierror.InvalidArgument, "a{999}": apierror.LimitExceeded,
+	} {
+		write := f.ParseWrite(`create_entitlement {entitlement {%s ticket_pattern: %q}}`, guardedEntitlementFields, pattern)
+		statetest.RequireReason(t, state.ValidateWrite(write), expected)
+	}
+}
