@@ -148,9 +148,12 @@ func TestIssueTimeIsCorrectedOnlyForATokenThatEntraIDHasBackdated(t *testing.T) 
 		"short lifetime":   {"tenant", 5 * time.Minute, 0},
 		"other provider":   {nil, 65 * time.Minute, 0},
 	} {
-		token := f.signToken(key, map[string]any{"tid": test.tenantID, "iat": claimedSeconds, "exp": claimedSeconds + test.lifetime.Seconds()})
+		token := f.signToken(key, map[string]any{
+			"tid": test.tenantID, "iat": claimedSeconds, "exp": claimedSeconds + test.lifetime.Seconds(), "auth_time": claimedSeconds - 60,
+		})
 		caller, failure := f.verifier.VerifyToken(t.Context(), token)
 		testutil.RequireEqual(t, name+": refusal", failure, nil)
 		testutil.RequireEqual(t, name+": correction", time.Duration(caller.IssuedUnixNanos)-claimedSeconds*time.Second, test.correction)
+		testutil.RequireEqual(t, name+": sign-in", time.Duration(caller.SignedInUnixNanos), (claimedSeconds-60)*time.Second)
 	}
 }
