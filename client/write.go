@@ -146,6 +146,9 @@ func (c *Client) BatchWrite(ctx context.Context, request *pb.BatchWriteRequest) 
 }
 
 func (c *Client) runBatchWrite(ctx context.Context, request *pb.BatchWriteRequest) (*pb.BatchWriteResponse, error) {
+	if writekind.IsAtomicBatch(request) {
+		return c.runAtomicBatch(ctx, request)
+	}
 	queueLength := c.getBatchedCount(request).Load() + int64(len(request.GetWrites()))
 	ctx, cancel := applyDefaultTimeout(ctx, c.config.CallTimeout+time.Duration(queueLength)*batchWriteDelayPerItem)
 	defer cancel()

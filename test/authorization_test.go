@@ -272,6 +272,9 @@ func (f *authorizationFixture) listGroupCases() []authorizationCase {
 		{"PutCondition", &pb.PutConditionRequest{Name: name, Expression: "true"}, admins},
 		{"ListConditions", &pb.ListConditionsRequest{}, authenticated},
 		{"DeleteCondition", &pb.DeleteConditionRequest{Name: name}, admins},
+		{"AtomicWrite", &pb.AtomicWriteRequest{Writes: []*pb.AtomicStep{
+			{Operation: &pb.AtomicStep_PutCondition{PutCondition: &pb.PutConditionRequest{Name: name, Expression: "true"}}},
+		}}, admins},
 		{"MigrateDelegations", &pb.MigrateDelegationsRequest{}, admins},
 	}
 }

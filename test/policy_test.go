@@ -1,11 +1,15 @@
+//go:build integration
+
 package test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/client"
+	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/test/harness"
 )
 
@@ -87,4 +91,38 @@ func TestContextReachesConditionsThroughEveryInterface(t *testing.T) {
 				&pb.CheckRequest{Subject: name, Action: "read", Resource: name, Context: checkContext.ToProto()}, expected)
 		}
 	}
+}
+
+func TestAtomicBatchAppliesAllWritesOrNone(t *testing.T) {
+	t.Parallel()
+	for _, kind := range harness.Interfaces {
+		caller, check := harness.NewCallers(t, kind, harness.GetSharedCluster(t))[0], harness.NewCheckRequest(t)
+		old := caller.RequireGrant(check)
+		for _, test := range []struct {
+			condition, errorReason string
+			expected               pb.Reason
+		}{{"typo", apierror.NotFound, pb.Reason_ALLOWED}, {"", "", pb.Reason_REVOKED}} {
+			moved, response := harness.NewGrantRequest(check), &pb.BatchWriteResponse{}
+			moved.Resource, moved.Condition = "moved", test.condition
+			if failure := caller.Call(&pb.BatchWriteRequest{Atomic: true, Writes: []*pb.Write{
+				{Operation: &pb.Write_Revoke{Revoke: &pb.RevokeRequest{OperationId: client.NewOperationID(), GrantId: old.GrantId}}},
+				{Operation: &pb.Write_Grant{Grant: moved}},
+			}}, response); failure != nil || len(response.Results) != 2 || response.Results[0].GetError().GetReason() != test.errorReason {
+				t.Fatalf("%s: the batch returned {%v}, %v; expected the error reason %q", kind, response, failure, test.errorReason)
+			}
+			caller.RequireCheck(check, test.expected)
+		}
+	}
+}
+
+// The estimated cost exceeds one slice, so the check leaves the event loop and the check process.
+func TestCostlyConditionIsDecided(t *testing.T) {
+	t.Parallel()
+	run := newCommandRunner(t)
+	run("condition put c@ --expression context.a.exists(x,(x)in(context.b))", 0, "")
+	run("grant user:@ read @ --ttl 1h --condition c@", 0, "")
+	check := `check user:@ read @ --context {"a":[` + strings.Repeat("1,", 127) + `3],"b":[` + strings.Repeat("2,", 127)
+	run(check+"3]}", 0, "ALLOWED")
+	run(check+"4]}", 1, "CONDITION_FAILED")
+	run(check+"4,3]}", 2, "at most 128 elements")
 }

@@ -24,7 +24,7 @@ var File_grantd_v1_grantd_proto protoreflect.FileDescriptor
 
 const file_grantd_v1_grantd_proto_rawDesc = "" +
 	"\n" +
-	"\x16grantd/v1/grantd.proto\x12\tgrantd.v1\x1a\x15grantd/v1/check.proto\x1a\x17grantd/v1/cluster.proto\x1a\x19grantd/v1/directory.proto\x1a\x15grantd/v1/group.proto\x1a\x16grantd/v1/lookup.proto\x1a\x16grantd/v1/person.proto\x1a\x16grantd/v1/policy.proto\x1a\x15grantd/v1/query.proto\x1a\x15grantd/v1/quota.proto\x1a\x15grantd/v1/write.proto2\xfc\b\n" +
+	"\x16grantd/v1/grantd.proto\x12\tgrantd.v1\x1a\x15grantd/v1/check.proto\x1a\x17grantd/v1/cluster.proto\x1a\x19grantd/v1/directory.proto\x1a\x15grantd/v1/group.proto\x1a\x16grantd/v1/lookup.proto\x1a\x16grantd/v1/person.proto\x1a\x16grantd/v1/policy.proto\x1a\x15grantd/v1/query.proto\x1a\x15grantd/v1/quota.proto\x1a\x15grantd/v1/write.proto2\xc2\t\n" +
 	"\x11PermissionService\x128\n" +
 	"\x05Grant\x12\x17.grantd.v1.GrantRequest\x1a\x16.grantd.v1.WriteResult\x12>\n" +
 	"\bDelegate\x12\x1a.grantd.v1.DelegateRequest\x1a\x16.grantd.v1.WriteResult\x128\n" +
@@ -33,7 +33,8 @@ const file_grantd_v1_grantd_proto_rawDesc = "" +
 	"\rRevokeSubject\x12\x1f.grantd.v1.RevokeSubjectRequest\x1a\x16.grantd.v1.WriteResult\x12F\n" +
 	"\fRecordImport\x12\x1e.grantd.v1.RecordImportRequest\x1a\x16.grantd.v1.WriteResult\x12I\n" +
 	"\n" +
-	"BatchWrite\x12\x1c.grantd.v1.BatchWriteRequest\x1a\x1d.grantd.v1.BatchWriteResponse\x12:\n" +
+	"BatchWrite\x12\x1c.grantd.v1.BatchWriteRequest\x1a\x1d.grantd.v1.BatchWriteResponse\x12D\n" +
+	"\vAtomicWrite\x12\x1d.grantd.v1.AtomicWriteRequest\x1a\x16.grantd.v1.WriteResult\x12:\n" +
 	"\x05Check\x12\x17.grantd.v1.CheckRequest\x1a\x18.grantd.v1.CheckResponse\x12I\n" +
 	"\n" +
 	"BatchCheck\x12\x1c.grantd.v1.BatchCheckRequest\x1a\x1d.grantd.v1.BatchCheckResponse\x12P\n" +
@@ -114,86 +115,87 @@ var file_grantd_v1_grantd_proto_goTypes = []any{
 	(*RevokeSubjectRequest)(nil),            // 4: grantd.v1.RevokeSubjectRequest
 	(*RecordImportRequest)(nil),             // 5: grantd.v1.RecordImportRequest
 	(*BatchWriteRequest)(nil),               // 6: grantd.v1.BatchWriteRequest
-	(*CheckRequest)(nil),                    // 7: grantd.v1.CheckRequest
-	(*BatchCheckRequest)(nil),               // 8: grantd.v1.BatchCheckRequest
-	(*CheckStreamRequest)(nil),              // 9: grantd.v1.CheckStreamRequest
-	(*GetGrantRequest)(nil),                 // 10: grantd.v1.GetGrantRequest
-	(*ListGrantsRequest)(nil),               // 11: grantd.v1.ListGrantsRequest
-	(*ListSubjectsRequest)(nil),             // 12: grantd.v1.ListSubjectsRequest
-	(*ListResourcesRequest)(nil),            // 13: grantd.v1.ListResourcesRequest
-	(*ListActionsRequest)(nil),              // 14: grantd.v1.ListActionsRequest
-	(*PutDenyRuleRequest)(nil),              // 15: grantd.v1.PutDenyRuleRequest
-	(*DeleteDenyRuleRequest)(nil),           // 16: grantd.v1.DeleteDenyRuleRequest
-	(*ListDenyRulesRequest)(nil),            // 17: grantd.v1.ListDenyRulesRequest
-	(*PutConditionRequest)(nil),             // 18: grantd.v1.PutConditionRequest
-	(*DeleteConditionRequest)(nil),          // 19: grantd.v1.DeleteConditionRequest
-	(*ListConditionsRequest)(nil),           // 20: grantd.v1.ListConditionsRequest
-	(*CreateGroupRequest)(nil),              // 21: grantd.v1.CreateGroupRequest
-	(*DeleteGroupRequest)(nil),              // 22: grantd.v1.DeleteGroupRequest
-	(*GroupAdminRequest)(nil),               // 23: grantd.v1.GroupAdminRequest
-	(*AddMemberRequest)(nil),                // 24: grantd.v1.AddMemberRequest
-	(*RemoveMemberRequest)(nil),             // 25: grantd.v1.RemoveMemberRequest
-	(*ListGroupsRequest)(nil),               // 26: grantd.v1.ListGroupsRequest
-	(*ListMembershipsRequest)(nil),          // 27: grantd.v1.ListMembershipsRequest
-	(*ActionSetRequest)(nil),                // 28: grantd.v1.ActionSetRequest
-	(*DeleteActionSetRequest)(nil),          // 29: grantd.v1.DeleteActionSetRequest
-	(*MigrateDelegationsRequest)(nil),       // 30: grantd.v1.MigrateDelegationsRequest
-	(*ListActionSetsRequest)(nil),           // 31: grantd.v1.ListActionSetsRequest
-	(*PutDirectoryEntryRequest)(nil),        // 32: grantd.v1.PutDirectoryEntryRequest
-	(*DeleteDirectoryEntryRequest)(nil),     // 33: grantd.v1.DeleteDirectoryEntryRequest
-	(*DeprovisionRequest)(nil),              // 34: grantd.v1.DeprovisionRequest
-	(*DirectoryMemberRequest)(nil),          // 35: grantd.v1.DirectoryMemberRequest
-	(*ListDirectoryEntriesRequest)(nil),     // 36: grantd.v1.ListDirectoryEntriesRequest
-	(*RoleRequest)(nil),                     // 37: grantd.v1.RoleRequest
-	(*ListRolesRequest)(nil),                // 38: grantd.v1.ListRolesRequest
-	(*SetQuotaRequest)(nil),                 // 39: grantd.v1.SetQuotaRequest
-	(*ListQuotasRequest)(nil),               // 40: grantd.v1.ListQuotasRequest
-	(*RevokeCertificateRequest)(nil),        // 41: grantd.v1.RevokeCertificateRequest
-	(*RevokeTokenRequest)(nil),              // 42: grantd.v1.RevokeTokenRequest
-	(*ListRevokedCertificatesRequest)(nil),  // 43: grantd.v1.ListRevokedCertificatesRequest
-	(*RetireAuthorityRequest)(nil),          // 44: grantd.v1.RetireAuthorityRequest
-	(*RecordAuthorityScopesRequest)(nil),    // 45: grantd.v1.RecordAuthorityScopesRequest
-	(*SuspensionRequest)(nil),               // 46: grantd.v1.SuspensionRequest
-	(*ListSuspendedSubjectsRequest)(nil),    // 47: grantd.v1.ListSuspendedSubjectsRequest
-	(*LinkSubjectRequest)(nil),              // 48: grantd.v1.LinkSubjectRequest
-	(*UnlinkSubjectRequest)(nil),            // 49: grantd.v1.UnlinkSubjectRequest
-	(*ConfirmPersonRequest)(nil),            // 50: grantd.v1.ConfirmPersonRequest
-	(*ListPeopleRequest)(nil),               // 51: grantd.v1.ListPeopleRequest
-	(*GetStatusRequest)(nil),                // 52: grantd.v1.GetStatusRequest
-	(*PutNodeRequest)(nil),                  // 53: grantd.v1.PutNodeRequest
-	(*RemoveNodeRequest)(nil),               // 54: grantd.v1.RemoveNodeRequest
-	(*ReportNodeKeysRequest)(nil),           // 55: grantd.v1.ReportNodeKeysRequest
-	(*AcceptDataLossRequest)(nil),           // 56: grantd.v1.AcceptDataLossRequest
-	(*ConfirmDisksRequest)(nil),             // 57: grantd.v1.ConfirmDisksRequest
-	(*StageNodeRequest)(nil),                // 58: grantd.v1.StageNodeRequest
-	(*AcceptGrantsRequest)(nil),             // 59: grantd.v1.AcceptGrantsRequest
-	(*AcceptTimeRequest)(nil),               // 60: grantd.v1.AcceptTimeRequest
-	(*WriteResult)(nil),                     // 61: grantd.v1.WriteResult
-	(*BatchWriteResponse)(nil),              // 62: grantd.v1.BatchWriteResponse
-	(*CheckResponse)(nil),                   // 63: grantd.v1.CheckResponse
-	(*BatchCheckResponse)(nil),              // 64: grantd.v1.BatchCheckResponse
-	(*CheckStreamResponse)(nil),             // 65: grantd.v1.CheckStreamResponse
-	(*ExplainResponse)(nil),                 // 66: grantd.v1.ExplainResponse
-	(*GetGrantResponse)(nil),                // 67: grantd.v1.GetGrantResponse
-	(*ListGrantsResponse)(nil),              // 68: grantd.v1.ListGrantsResponse
-	(*ListSubjectsResponse)(nil),            // 69: grantd.v1.ListSubjectsResponse
-	(*ListResourcesResponse)(nil),           // 70: grantd.v1.ListResourcesResponse
-	(*ListActionsResponse)(nil),             // 71: grantd.v1.ListActionsResponse
-	(*ListDenyRulesResponse)(nil),           // 72: grantd.v1.ListDenyRulesResponse
-	(*ListConditionsResponse)(nil),          // 73: grantd.v1.ListConditionsResponse
-	(*ListGroupsResponse)(nil),              // 74: grantd.v1.ListGroupsResponse
-	(*ListMembershipsResponse)(nil),         // 75: grantd.v1.ListMembershipsResponse
-	(*ListActionSetsResponse)(nil),          // 76: grantd.v1.ListActionSetsResponse
-	(*ListDirectoryEntriesResponse)(nil),    // 77: grantd.v1.ListDirectoryEntriesResponse
-	(*ListRolesResponse)(nil),               // 78: grantd.v1.ListRolesResponse
-	(*ListQuotasResponse)(nil),              // 79: grantd.v1.ListQuotasResponse
-	(*ListRevokedCertificatesResponse)(nil), // 80: grantd.v1.ListRevokedCertificatesResponse
-	(*ListSuspendedSubjectsResponse)(nil),   // 81: grantd.v1.ListSuspendedSubjectsResponse
-	(*ListPeopleResponse)(nil),              // 82: grantd.v1.ListPeopleResponse
-	(*GetStatusResponse)(nil),               // 83: grantd.v1.GetStatusResponse
-	(*AcceptDataLossResponse)(nil),          // 84: grantd.v1.AcceptDataLossResponse
-	(*ConfirmDisksResponse)(nil),            // 85: grantd.v1.ConfirmDisksResponse
-	(*StageNodeResponse)(nil),               // 86: grantd.v1.StageNodeResponse
+	(*AtomicWriteRequest)(nil),              // 7: grantd.v1.AtomicWriteRequest
+	(*CheckRequest)(nil),                    // 8: grantd.v1.CheckRequest
+	(*BatchCheckRequest)(nil),               // 9: grantd.v1.BatchCheckRequest
+	(*CheckStreamRequest)(nil),              // 10: grantd.v1.CheckStreamRequest
+	(*GetGrantRequest)(nil),                 // 11: grantd.v1.GetGrantRequest
+	(*ListGrantsRequest)(nil),               // 12: grantd.v1.ListGrantsRequest
+	(*ListSubjectsRequest)(nil),             // 13: grantd.v1.ListSubjectsRequest
+	(*ListResourcesRequest)(nil),            // 14: grantd.v1.ListResourcesRequest
+	(*ListActionsRequest)(nil),              // 15: grantd.v1.ListActionsRequest
+	(*PutDenyRuleRequest)(nil),              // 16: grantd.v1.PutDenyRuleRequest
+	(*DeleteDenyRuleRequest)(nil),           // 17: grantd.v1.DeleteDenyRuleRequest
+	(*ListDenyRulesRequest)(nil),            // 18: grantd.v1.ListDenyRulesRequest
+	(*PutConditionRequest)(nil),             // 19: grantd.v1.PutConditionRequest
+	(*DeleteConditionRequest)(nil),          // 20: grantd.v1.DeleteConditionRequest
+	(*ListConditionsRequest)(nil),           // 21: grantd.v1.ListConditionsRequest
+	(*CreateGroupRequest)(nil),              // 22: grantd.v1.CreateGroupRequest
+	(*DeleteGroupRequest)(nil),              // 23: grantd.v1.DeleteGroupRequest
+	(*GroupAdminRequest)(nil),               // 24: grantd.v1.GroupAdminRequest
+	(*AddMemberRequest)(nil),                // 25: grantd.v1.AddMemberRequest
+	(*RemoveMemberRequest)(nil),             // 26: grantd.v1.RemoveMemberRequest
+	(*ListGroupsRequest)(nil),               // 27: grantd.v1.ListGroupsRequest
+	(*ListMembershipsRequest)(nil),          // 28: grantd.v1.ListMembershipsRequest
+	(*ActionSetRequest)(nil),                // 29: grantd.v1.ActionSetRequest
+	(*DeleteActionSetRequest)(nil),          // 30: grantd.v1.DeleteActionSetRequest
+	(*MigrateDelegationsRequest)(nil),       // 31: grantd.v1.MigrateDelegationsRequest
+	(*ListActionSetsRequest)(nil),           // 32: grantd.v1.ListActionSetsRequest
+	(*PutDirectoryEntryRequest)(nil),        // 33: grantd.v1.PutDirectoryEntryRequest
+	(*DeleteDirectoryEntryRequest)(nil),     // 34: grantd.v1.DeleteDirectoryEntryRequest
+	(*DeprovisionRequest)(nil),              // 35: grantd.v1.DeprovisionRequest
+	(*DirectoryMemberRequest)(nil),          // 36: grantd.v1.DirectoryMemberRequest
+	(*ListDirectoryEntriesRequest)(nil),     // 37: grantd.v1.ListDirectoryEntriesRequest
+	(*RoleRequest)(nil),                     // 38: grantd.v1.RoleRequest
+	(*ListRolesRequest)(nil),                // 39: grantd.v1.ListRolesRequest
+	(*SetQuotaRequest)(nil),                 // 40: grantd.v1.SetQuotaRequest
+	(*ListQuotasRequest)(nil),               // 41: grantd.v1.ListQuotasRequest
+	(*RevokeCertificateRequest)(nil),        // 42: grantd.v1.RevokeCertificateRequest
+	(*RevokeTokenRequest)(nil),              // 43: grantd.v1.RevokeTokenRequest
+	(*ListRevokedCertificatesRequest)(nil),  // 44: grantd.v1.ListRevokedCertificatesRequest
+	(*RetireAuthorityRequest)(nil),          // 45: grantd.v1.RetireAuthorityRequest
+	(*RecordAuthorityScopesRequest)(nil),    // 46: grantd.v1.RecordAuthorityScopesRequest
+	(*SuspensionRequest)(nil),               // 47: grantd.v1.SuspensionRequest
+	(*ListSuspendedSubjectsRequest)(nil),    // 48: grantd.v1.ListSuspendedSubjectsRequest
+	(*LinkSubjectRequest)(nil),              // 49: grantd.v1.LinkSubjectRequest
+	(*UnlinkSubjectRequest)(nil),            // 50: grantd.v1.UnlinkSubjectRequest
+	(*ConfirmPersonRequest)(nil),            // 51: grantd.v1.ConfirmPersonRequest
+	(*ListPeopleRequest)(nil),               // 52: grantd.v1.ListPeopleRequest
+	(*GetStatusRequest)(nil),                // 53: grantd.v1.GetStatusRequest
+	(*PutNodeRequest)(nil),                  // 54: grantd.v1.PutNodeRequest
+	(*RemoveNodeRequest)(nil),               // 55: grantd.v1.RemoveNodeRequest
+	(*ReportNodeKeysRequest)(nil),           // 56: grantd.v1.ReportNodeKeysRequest
+	(*AcceptDataLossRequest)(nil),           // 57: grantd.v1.AcceptDataLossRequest
+	(*ConfirmDisksRequest)(nil),             // 58: grantd.v1.ConfirmDisksRequest
+	(*StageNodeRequest)(nil),                // 59: grantd.v1.StageNodeRequest
+	(*AcceptGrantsRequest)(nil),             // 60: grantd.v1.AcceptGrantsRequest
+	(*AcceptTimeRequest)(nil),               // 61: grantd.v1.AcceptTimeRequest
+	(*WriteResult)(nil),                     // 62: grantd.v1.WriteResult
+	(*BatchWriteResponse)(nil),              // 63: grantd.v1.BatchWriteResponse
+	(*CheckResponse)(nil),                   // 64: grantd.v1.CheckResponse
+	(*BatchCheckResponse)(nil),              // 65: grantd.v1.BatchCheckResponse
+	(*CheckStreamResponse)(nil),             // 66: grantd.v1.CheckStreamResponse
+	(*ExplainResponse)(nil),                 // 67: grantd.v1.ExplainResponse
+	(*GetGrantResponse)(nil),                // 68: grantd.v1.GetGrantResponse
+	(*ListGrantsResponse)(nil),              // 69: grantd.v1.ListGrantsResponse
+	(*ListSubjectsResponse)(nil),            // 70: grantd.v1.ListSubjectsResponse
+	(*ListResourcesResponse)(nil),           // 71: grantd.v1.ListResourcesResponse
+	(*ListActionsResponse)(nil),             // 72: grantd.v1.ListActionsResponse
+	(*ListDenyRulesResponse)(nil),           // 73: grantd.v1.ListDenyRulesResponse
+	(*ListConditionsResponse)(nil),          // 74: grantd.v1.ListConditionsResponse
+	(*ListGroupsResponse)(nil),              // 75: grantd.v1.ListGroupsResponse
+	(*ListMembershipsResponse)(nil),         // 76: grantd.v1.ListMembershipsResponse
+	(*ListActionSetsResponse)(nil),          // 77: grantd.v1.ListActionSetsResponse
+	(*ListDirectoryEntriesResponse)(nil),    // 78: grantd.v1.ListDirectoryEntriesResponse
+	(*ListRolesResponse)(nil),               // 79: grantd.v1.ListRolesResponse
+	(*ListQuotasResponse)(nil),              // 80: grantd.v1.ListQuotasResponse
+	(*ListRevokedCertificatesResponse)(nil), // 81: grantd.v1.ListRevokedCertificatesResponse
+	(*ListSuspendedSubjectsResponse)(nil),   // 82: grantd.v1.ListSuspendedSubjectsResponse
+	(*ListPeopleResponse)(nil),              // 83: grantd.v1.ListPeopleResponse
+	(*GetStatusResponse)(nil),               // 84: grantd.v1.GetStatusResponse
+	(*AcceptDataLossResponse)(nil),          // 85: grantd.v1.AcceptDataLossResponse
+	(*ConfirmDisksResponse)(nil),            // 86: grantd.v1.ConfirmDisksResponse
+	(*StageNodeResponse)(nil),               // 87: grantd.v1.StageNodeResponse
 }
 var file_grantd_v1_grantd_proto_depIdxs = []int32{
 	0,  // 0: grantd.v1.PermissionService.Grant:input_type -> grantd.v1.GrantRequest
@@ -203,135 +205,137 @@ var file_grantd_v1_grantd_proto_depIdxs = []int32{
 	4,  // 4: grantd.v1.PermissionService.RevokeSubject:input_type -> grantd.v1.RevokeSubjectRequest
 	5,  // 5: grantd.v1.PermissionService.RecordImport:input_type -> grantd.v1.RecordImportRequest
 	6,  // 6: grantd.v1.PermissionService.BatchWrite:input_type -> grantd.v1.BatchWriteRequest
-	7,  // 7: grantd.v1.PermissionService.Check:input_type -> grantd.v1.CheckRequest
-	8,  // 8: grantd.v1.PermissionService.BatchCheck:input_type -> grantd.v1.BatchCheckRequest
-	9,  // 9: grantd.v1.PermissionService.CheckStream:input_type -> grantd.v1.CheckStreamRequest
-	7,  // 10: grantd.v1.PermissionService.Explain:input_type -> grantd.v1.CheckRequest
-	10, // 11: grantd.v1.PermissionService.GetGrant:input_type -> grantd.v1.GetGrantRequest
-	11, // 12: grantd.v1.PermissionService.ListGrants:input_type -> grantd.v1.ListGrantsRequest
-	12, // 13: grantd.v1.PermissionService.ListSubjects:input_type -> grantd.v1.ListSubjectsRequest
-	13, // 14: grantd.v1.PermissionService.ListResources:input_type -> grantd.v1.ListResourcesRequest
-	14, // 15: grantd.v1.PermissionService.ListActions:input_type -> grantd.v1.ListActionsRequest
-	15, // 16: grantd.v1.PolicyService.PutDenyRule:input_type -> grantd.v1.PutDenyRuleRequest
-	16, // 17: grantd.v1.PolicyService.DeleteDenyRule:input_type -> grantd.v1.DeleteDenyRuleRequest
-	17, // 18: grantd.v1.PolicyService.ListDenyRules:input_type -> grantd.v1.ListDenyRulesRequest
-	18, // 19: grantd.v1.PolicyService.PutCondition:input_type -> grantd.v1.PutConditionRequest
-	19, // 20: grantd.v1.PolicyService.DeleteCondition:input_type -> grantd.v1.DeleteConditionRequest
-	20, // 21: grantd.v1.PolicyService.ListConditions:input_type -> grantd.v1.ListConditionsRequest
-	21, // 22: grantd.v1.GroupService.CreateGroup:input_type -> grantd.v1.CreateGroupRequest
-	22, // 23: grantd.v1.GroupService.DeleteGroup:input_type -> grantd.v1.DeleteGroupRequest
-	23, // 24: grantd.v1.GroupService.AddGroupAdmin:input_type -> grantd.v1.GroupAdminRequest
-	23, // 25: grantd.v1.GroupService.RemoveGroupAdmin:input_type -> grantd.v1.GroupAdminRequest
-	24, // 26: grantd.v1.GroupService.AddMember:input_type -> grantd.v1.AddMemberRequest
-	25, // 27: grantd.v1.GroupService.RemoveMember:input_type -> grantd.v1.RemoveMemberRequest
-	26, // 28: grantd.v1.GroupService.ListGroups:input_type -> grantd.v1.ListGroupsRequest
-	27, // 29: grantd.v1.GroupService.ListMemberships:input_type -> grantd.v1.ListMembershipsRequest
-	28, // 30: grantd.v1.GroupService.PutActionSet:input_type -> grantd.v1.ActionSetRequest
-	28, // 31: grantd.v1.GroupService.RemoveActions:input_type -> grantd.v1.ActionSetRequest
-	29, // 32: grantd.v1.GroupService.DeleteActionSet:input_type -> grantd.v1.DeleteActionSetRequest
-	30, // 33: grantd.v1.GroupService.MigrateDelegations:input_type -> grantd.v1.MigrateDelegationsRequest
-	31, // 34: grantd.v1.GroupService.ListActionSets:input_type -> grantd.v1.ListActionSetsRequest
-	32, // 35: grantd.v1.GroupService.PutDirectoryEntry:input_type -> grantd.v1.PutDirectoryEntryRequest
-	33, // 36: grantd.v1.GroupService.DeleteDirectoryEntry:input_type -> grantd.v1.DeleteDirectoryEntryRequest
-	34, // 37: grantd.v1.GroupService.Deprovision:input_type -> grantd.v1.DeprovisionRequest
-	35, // 38: grantd.v1.GroupService.AddDirectoryMember:input_type -> grantd.v1.DirectoryMemberRequest
-	35, // 39: grantd.v1.GroupService.RemoveDirectoryMember:input_type -> grantd.v1.DirectoryMemberRequest
-	36, // 40: grantd.v1.GroupService.ListDirectoryEntries:input_type -> grantd.v1.ListDirectoryEntriesRequest
-	37, // 41: grantd.v1.AdminService.AddRole:input_type -> grantd.v1.RoleRequest
-	37, // 42: grantd.v1.AdminService.RemoveRole:input_type -> grantd.v1.RoleRequest
-	38, // 43: grantd.v1.AdminService.ListRoles:input_type -> grantd.v1.ListRolesRequest
-	39, // 44: grantd.v1.AdminService.SetQuota:input_type -> grantd.v1.SetQuotaRequest
-	40, // 45: grantd.v1.AdminService.ListQuotas:input_type -> grantd.v1.ListQuotasRequest
-	41, // 46: grantd.v1.AdminService.RevokeCertificate:input_type -> grantd.v1.RevokeCertificateRequest
-	42, // 47: grantd.v1.AdminService.RevokeToken:input_type -> grantd.v1.RevokeTokenRequest
-	43, // 48: grantd.v1.AdminService.ListRevokedCertificates:input_type -> grantd.v1.ListRevokedCertificatesRequest
-	44, // 49: grantd.v1.AdminService.RetireAuthority:input_type -> grantd.v1.RetireAuthorityRequest
-	45, // 50: grantd.v1.AdminService.RecordAuthorityScopes:input_type -> grantd.v1.RecordAuthorityScopesRequest
-	46, // 51: grantd.v1.AdminService.SuspendSubject:input_type -> grantd.v1.SuspensionRequest
-	46, // 52: grantd.v1.AdminService.ReinstateSubject:input_type -> grantd.v1.SuspensionRequest
-	47, // 53: grantd.v1.AdminService.ListSuspendedSubjects:input_type -> grantd.v1.ListSuspendedSubjectsRequest
-	48, // 54: grantd.v1.AdminService.LinkSubject:input_type -> grantd.v1.LinkSubjectRequest
-	49, // 55: grantd.v1.AdminService.UnlinkSubject:input_type -> grantd.v1.UnlinkSubjectRequest
-	50, // 56: grantd.v1.AdminService.ConfirmPerson:input_type -> grantd.v1.ConfirmPersonRequest
-	51, // 57: grantd.v1.AdminService.ListPeople:input_type -> grantd.v1.ListPeopleRequest
-	52, // 58: grantd.v1.AdminService.GetStatus:input_type -> grantd.v1.GetStatusRequest
-	53, // 59: grantd.v1.AdminService.PutNode:input_type -> grantd.v1.PutNodeRequest
-	54, // 60: grantd.v1.AdminService.RemoveNode:input_type -> grantd.v1.RemoveNodeRequest
-	55, // 61: grantd.v1.AdminService.ReportNodeKeys:input_type -> grantd.v1.ReportNodeKeysRequest
-	56, // 62: grantd.v1.AdminService.AcceptDataLoss:input_type -> grantd.v1.AcceptDataLossRequest
-	57, // 63: grantd.v1.AdminService.ConfirmDisks:input_type -> grantd.v1.ConfirmDisksRequest
-	58, // 64: grantd.v1.AdminService.StageNode:input_type -> grantd.v1.StageNodeRequest
-	59, // 65: grantd.v1.AdminService.AcceptGrants:input_type -> grantd.v1.AcceptGrantsRequest
-	60, // 66: grantd.v1.AdminService.AcceptTime:input_type -> grantd.v1.AcceptTimeRequest
-	61, // 67: grantd.v1.PermissionService.Grant:output_type -> grantd.v1.WriteResult
-	61, // 68: grantd.v1.PermissionService.Delegate:output_type -> grantd.v1.WriteResult
-	61, // 69: grantd.v1.PermissionService.Renew:output_type -> grantd.v1.WriteResult
-	61, // 70: grantd.v1.PermissionService.Revoke:output_type -> grantd.v1.WriteResult
-	61, // 71: grantd.v1.PermissionService.RevokeSubject:output_type -> grantd.v1.WriteResult
-	61, // 72: grantd.v1.PermissionService.RecordImport:output_type -> grantd.v1.WriteResult
-	62, // 73: grantd.v1.PermissionService.BatchWrite:output_type -> grantd.v1.BatchWriteResponse
-	63, // 74: grantd.v1.PermissionService.Check:output_type -> grantd.v1.CheckResponse
-	64, // 75: grantd.v1.PermissionService.BatchCheck:output_type -> grantd.v1.BatchCheckResponse
-	65, // 76: grantd.v1.PermissionService.CheckStream:output_type -> grantd.v1.CheckStreamResponse
-	66, // 77: grantd.v1.PermissionService.Explain:output_type -> grantd.v1.ExplainResponse
-	67, // 78: grantd.v1.PermissionService.GetGrant:output_type -> grantd.v1.GetGrantResponse
-	68, // 79: grantd.v1.PermissionService.ListGrants:output_type -> grantd.v1.ListGrantsResponse
-	69, // 80: grantd.v1.PermissionService.ListSubjects:output_type -> grantd.v1.ListSubjectsResponse
-	70, // 81: grantd.v1.PermissionService.ListResources:output_type -> grantd.v1.ListResourcesResponse
-	71, // 82: grantd.v1.PermissionService.ListActions:output_type -> grantd.v1.ListActionsResponse
-	61, // 83: grantd.v1.PolicyService.PutDenyRule:output_type -> grantd.v1.WriteResult
-	61, // 84: grantd.v1.PolicyService.DeleteDenyRule:output_type -> grantd.v1.WriteResult
-	72, // 85: grantd.v1.PolicyService.ListDenyRules:output_type -> grantd.v1.ListDenyRulesResponse
-	61, // 86: grantd.v1.PolicyService.PutCondition:output_type -> grantd.v1.WriteResult
-	61, // 87: grantd.v1.PolicyService.DeleteCondition:output_type -> grantd.v1.WriteResult
-	73, // 88: grantd.v1.PolicyService.ListConditions:output_type -> grantd.v1.ListConditionsResponse
-	61, // 89: grantd.v1.GroupService.CreateGroup:output_type -> grantd.v1.WriteResult
-	61, // 90: grantd.v1.GroupService.DeleteGroup:output_type -> grantd.v1.WriteResult
-	61, // 91: grantd.v1.GroupService.AddGroupAdmin:output_type -> grantd.v1.WriteResult
-	61, // 92: grantd.v1.GroupService.RemoveGroupAdmin:output_type -> grantd.v1.WriteResult
-	61, // 93: grantd.v1.GroupService.AddMember:output_type -> grantd.v1.WriteResult
-	61, // 94: grantd.v1.GroupService.RemoveMember:output_type -> grantd.v1.WriteResult
-	74, // 95: grantd.v1.GroupService.ListGroups:output_type -> grantd.v1.ListGroupsResponse
-	75, // 96: grantd.v1.GroupService.ListMemberships:output_type -> grantd.v1.ListMembershipsResponse
-	61, // 97: grantd.v1.GroupService.PutActionSet:output_type -> grantd.v1.WriteResult
-	61, // 98: grantd.v1.GroupService.RemoveActions:output_type -> grantd.v1.WriteResult
-	61, // 99: grantd.v1.GroupService.DeleteActionSet:output_type -> grantd.v1.WriteResult
-	61, // 100: grantd.v1.GroupService.MigrateDelegations:output_type -> grantd.v1.WriteResult
-	76, // 101: grantd.v1.GroupService.ListActionSets:output_type -> grantd.v1.ListActionSetsResponse
-	61, // 102: grantd.v1.GroupService.PutDirectoryEntry:output_type -> grantd.v1.WriteResult
-	61, // 103: grantd.v1.GroupService.DeleteDirectoryEntry:output_type -> grantd.v1.WriteResult
-	61, // 104: grantd.v1.GroupService.Deprovision:output_type -> grantd.v1.WriteResult
-	61, // 105: grantd.v1.GroupService.AddDirectoryMember:output_type -> grantd.v1.WriteResult
-	61, // 106: grantd.v1.GroupService.RemoveDirectoryMember:output_type -> grantd.v1.WriteResult
-	77, // 107: grantd.v1.GroupService.ListDirectoryEntries:output_type -> grantd.v1.ListDirectoryEntriesResponse
-	61, // 108: grantd.v1.AdminService.AddRole:output_type -> grantd.v1.WriteResult
-	61, // 109: grantd.v1.AdminService.RemoveRole:output_type -> grantd.v1.WriteResult
-	78, // 110: grantd.v1.AdminService.ListRoles:output_type -> grantd.v1.ListRolesResponse
-	61, // 111: grantd.v1.AdminService.SetQuota:output_type -> grantd.v1.WriteResult
-	79, // 112: grantd.v1.AdminService.ListQuotas:output_type -> grantd.v1.ListQuotasResponse
-	61, // 113: grantd.v1.AdminService.RevokeCertificate:output_type -> grantd.v1.WriteResult
-	61, // 114: grantd.v1.AdminService.RevokeToken:output_type -> grantd.v1.WriteResult
-	80, // 115: grantd.v1.AdminService.ListRevokedCertificates:output_type -> grantd.v1.ListRevokedCertificatesResponse
-	61, // 116: grantd.v1.AdminService.RetireAuthority:output_type -> grantd.v1.WriteResult
-	61, // 117: grantd.v1.AdminService.RecordAuthorityScopes:output_type -> grantd.v1.WriteResult
-	61, // 118: grantd.v1.AdminService.SuspendSubject:output_type -> grantd.v1.WriteResult
-	61, // 119: grantd.v1.AdminService.ReinstateSubject:output_type -> grantd.v1.WriteResult
-	81, // 120: grantd.v1.AdminService.ListSuspendedSubjects:output_type -> grantd.v1.ListSuspendedSubjectsResponse
-	61, // 121: grantd.v1.AdminService.LinkSubject:output_type -> grantd.v1.WriteResult
-	61, // 122: grantd.v1.AdminService.UnlinkSubject:output_type -> grantd.v1.WriteResult
-	61, // 123: grantd.v1.AdminService.ConfirmPerson:output_type -> grantd.v1.WriteResult
-	82, // 124: grantd.v1.AdminService.ListPeople:output_type -> grantd.v1.ListPeopleResponse
-	83, // 125: grantd.v1.AdminService.GetStatus:output_type -> grantd.v1.GetStatusResponse
-	61, // 126: grantd.v1.AdminService.PutNode:output_type -> grantd.v1.WriteResult
-	61, // 127: grantd.v1.AdminService.RemoveNode:output_type -> grantd.v1.WriteResult
-	61, // 128: grantd.v1.AdminService.ReportNodeKeys:output_type -> grantd.v1.WriteResult
-	84, // 129: grantd.v1.AdminService.AcceptDataLoss:output_type -> grantd.v1.AcceptDataLossResponse
-	85, // 130: grantd.v1.AdminService.ConfirmDisks:output_type -> grantd.v1.ConfirmDisksResponse
-	86, // 131: grantd.v1.AdminService.StageNode:output_type -> grantd.v1.StageNodeResponse
-	61, // 132: grantd.v1.AdminService.AcceptGrants:output_type -> grantd.v1.WriteResult
-	61, // 133: grantd.v1.AdminService.AcceptTime:output_type -> grantd.v1.WriteResult
-	67, // [67:134] is the sub-list for method output_type
-	0,  // [0:67] is the sub-list for method input_type
+	7,  // 7: grantd.v1.PermissionService.AtomicWrite:input_type -> grantd.v1.AtomicWriteRequest
+	8,  // 8: grantd.v1.PermissionService.Check:input_type -> grantd.v1.CheckRequest
+	9,  // 9: grantd.v1.PermissionService.BatchCheck:input_type -> grantd.v1.BatchCheckRequest
+	10, // 10: grantd.v1.PermissionService.CheckStream:input_type -> grantd.v1.CheckStreamRequest
+	8,  // 11: grantd.v1.PermissionService.Explain:input_type -> grantd.v1.CheckRequest
+	11, // 12: grantd.v1.PermissionService.GetGrant:input_type -> grantd.v1.GetGrantRequest
+	12, // 13: grantd.v1.PermissionService.ListGrants:input_type -> grantd.v1.ListGrantsRequest
+	13, // 14: grantd.v1.PermissionService.ListSubjects:input_type -> grantd.v1.ListSubjectsRequest
+	14, // 15: grantd.v1.PermissionService.ListResources:input_type -> grantd.v1.ListResourcesRequest
+	15, // 16: grantd.v1.PermissionService.ListActions:input_type -> grantd.v1.ListActionsRequest
+	16, // 17: grantd.v1.PolicyService.PutDenyRule:input_type -> grantd.v1.PutDenyRuleRequest
+	17, // 18: grantd.v1.PolicyService.DeleteDenyRule:input_type -> grantd.v1.DeleteDenyRuleRequest
+	18, // 19: grantd.v1.PolicyService.ListDenyRules:input_type -> grantd.v1.ListDenyRulesRequest
+	19, // 20: grantd.v1.PolicyService.PutCondition:input_type -> grantd.v1.PutConditionRequest
+	20, // 21: grantd.v1.PolicyService.DeleteCondition:input_type -> grantd.v1.DeleteConditionRequest
+	21, // 22: grantd.v1.PolicyService.ListConditions:input_type -> grantd.v1.ListConditionsRequest
+	22, // 23: grantd.v1.GroupService.CreateGroup:input_type -> grantd.v1.CreateGroupRequest
+	23, // 24: grantd.v1.GroupService.DeleteGroup:input_type -> grantd.v1.DeleteGroupRequest
+	24, // 25: grantd.v1.GroupService.AddGroupAdmin:input_type -> grantd.v1.GroupAdminRequest
+	24, // 26: grantd.v1.GroupService.RemoveGroupAdmin:input_type -> grantd.v1.GroupAdminRequest
+	25, // 27: grantd.v1.GroupService.AddMember:input_type -> grantd.v1.AddMemberRequest
+	26, // 28: grantd.v1.GroupService.RemoveMember:input_type -> grantd.v1.RemoveMemberRequest
+	27, // 29: grantd.v1.GroupService.ListGroups:input_type -> grantd.v1.ListGroupsRequest
+	28, // 30: grantd.v1.GroupService.ListMemberships:input_type -> grantd.v1.ListMembershipsRequest
+	29, // 31: grantd.v1.GroupService.PutActionSet:input_type -> grantd.v1.ActionSetRequest
+	29, // 32: grantd.v1.GroupService.RemoveActions:input_type -> grantd.v1.ActionSetRequest
+	30, // 33: grantd.v1.GroupService.DeleteActionSet:input_type -> grantd.v1.DeleteActionSetRequest
+	31, // 34: grantd.v1.GroupService.MigrateDelegations:input_type -> grantd.v1.MigrateDelegationsRequest
+	32, // 35: grantd.v1.GroupService.ListActionSets:input_type -> grantd.v1.ListActionSetsRequest
+	33, // 36: grantd.v1.GroupService.PutDirectoryEntry:input_type -> grantd.v1.PutDirectoryEntryRequest
+	34, // 37: grantd.v1.GroupService.DeleteDirectoryEntry:input_type -> grantd.v1.DeleteDirectoryEntryRequest
+	35, // 38: grantd.v1.GroupService.Deprovision:input_type -> grantd.v1.DeprovisionRequest
+	36, // 39: grantd.v1.GroupService.AddDirectoryMember:input_type -> grantd.v1.DirectoryMemberRequest
+	36, // 40: grantd.v1.GroupService.RemoveDirectoryMember:input_type -> grantd.v1.DirectoryMemberRequest
+	37, // 41: grantd.v1.GroupService.ListDirectoryEntries:input_type -> grantd.v1.ListDirectoryEntriesRequest
+	38, // 42: grantd.v1.AdminService.AddRole:input_type -> grantd.v1.RoleRequest
+	38, // 43: grantd.v1.AdminService.RemoveRole:input_type -> grantd.v1.RoleRequest
+	39, // 44: grantd.v1.AdminService.ListRoles:input_type -> grantd.v1.ListRolesRequest
+	40, // 45: grantd.v1.AdminService.SetQuota:input_type -> grantd.v1.SetQuotaRequest
+	41, // 46: grantd.v1.AdminService.ListQuotas:input_type -> grantd.v1.ListQuotasRequest
+	42, // 47: grantd.v1.AdminService.RevokeCertificate:input_type -> grantd.v1.RevokeCertificateRequest
+	43, // 48: grantd.v1.AdminService.RevokeToken:input_type -> grantd.v1.RevokeTokenRequest
+	44, // 49: grantd.v1.AdminService.ListRevokedCertificates:input_type -> grantd.v1.ListRevokedCertificatesRequest
+	45, // 50: grantd.v1.AdminService.RetireAuthority:input_type -> grantd.v1.RetireAuthorityRequest
+	46, // 51: grantd.v1.AdminService.RecordAuthorityScopes:input_type -> grantd.v1.RecordAuthorityScopesRequest
+	47, // 52: grantd.v1.AdminService.SuspendSubject:input_type -> grantd.v1.SuspensionRequest
+	47, // 53: grantd.v1.AdminService.ReinstateSubject:input_type -> grantd.v1.SuspensionRequest
+	48, // 54: grantd.v1.AdminService.ListSuspendedSubjects:input_type -> grantd.v1.ListSuspendedSubjectsRequest
+	49, // 55: grantd.v1.AdminService.LinkSubject:input_type -> grantd.v1.LinkSubjectRequest
+	50, // 56: grantd.v1.AdminService.UnlinkSubject:input_type -> grantd.v1.UnlinkSubjectRequest
+	51, // 57: grantd.v1.AdminService.ConfirmPerson:input_type -> grantd.v1.ConfirmPersonRequest
+	52, // 58: grantd.v1.AdminService.ListPeople:input_type -> grantd.v1.ListPeopleRequest
+	53, // 59: grantd.v1.AdminService.GetStatus:input_type -> grantd.v1.GetStatusRequest
+	54, // 60: grantd.v1.AdminService.PutNode:input_type -> grantd.v1.PutNodeRequest
+	55, // 61: grantd.v1.AdminService.RemoveNode:input_type -> grantd.v1.RemoveNodeRequest
+	56, // 62: grantd.v1.AdminService.ReportNodeKeys:input_type -> grantd.v1.ReportNodeKeysRequest
+	57, // 63: grantd.v1.AdminService.AcceptDataLoss:input_type -> grantd.v1.AcceptDataLossRequest
+	58, // 64: grantd.v1.AdminService.ConfirmDisks:input_type -> grantd.v1.ConfirmDisksRequest
+	59, // 65: grantd.v1.AdminService.StageNode:input_type -> grantd.v1.StageNodeRequest
+	60, // 66: grantd.v1.AdminService.AcceptGrants:input_type -> grantd.v1.AcceptGrantsRequest
+	61, // 67: grantd.v1.AdminService.AcceptTime:input_type -> grantd.v1.AcceptTimeRequest
+	62, // 68: grantd.v1.PermissionService.Grant:output_type -> grantd.v1.WriteResult
+	62, // 69: grantd.v1.PermissionService.Delegate:output_type -> grantd.v1.WriteResult
+	62, // 70: grantd.v1.PermissionService.Renew:output_type -> grantd.v1.WriteResult
+	62, // 71: grantd.v1.PermissionService.Revoke:output_type -> grantd.v1.WriteResult
+	62, // 72: grantd.v1.PermissionService.RevokeSubject:output_type -> grantd.v1.WriteResult
+	62, // 73: grantd.v1.PermissionService.RecordImport:output_type -> grantd.v1.WriteResult
+	63, // 74: grantd.v1.PermissionService.BatchWrite:output_type -> grantd.v1.BatchWriteResponse
+	62, // 75: grantd.v1.PermissionService.AtomicWrite:output_type -> grantd.v1.WriteResult
+	64, // 76: grantd.v1.PermissionService.Check:output_type -> grantd.v1.CheckResponse
+	65, // 77: grantd.v1.PermissionService.BatchCheck:output_type -> grantd.v1.BatchCheckResponse
+	66, // 78: grantd.v1.PermissionService.CheckStream:output_type -> grantd.v1.CheckStreamResponse
+	67, // 79: grantd.v1.PermissionService.Explain:output_type -> grantd.v1.ExplainResponse
+	68, // 80: grantd.v1.PermissionService.GetGrant:output_type -> grantd.v1.GetGrantResponse
+	69, // 81: grantd.v1.PermissionService.ListGrants:output_type -> grantd.v1.ListGrantsResponse
+	70, // 82: grantd.v1.PermissionService.ListSubjects:output_type -> grantd.v1.ListSubjectsResponse
+	71, // 83: grantd.v1.PermissionService.ListResources:output_type -> grantd.v1.ListResourcesResponse
+	72, // 84: grantd.v1.PermissionService.ListActions:output_type -> grantd.v1.ListActionsResponse
+	62, // 85: grantd.v1.PolicyService.PutDenyRule:output_type -> grantd.v1.WriteResult
+	62, // 86: grantd.v1.PolicyService.DeleteDenyRule:output_type -> grantd.v1.WriteResult
+	73, // 87: grantd.v1.PolicyService.ListDenyRules:output_type -> grantd.v1.ListDenyRulesResponse
+	62, // 88: grantd.v1.PolicyService.PutCondition:output_type -> grantd.v1.WriteResult
+	62, // 89: grantd.v1.PolicyService.DeleteCondition:output_type -> grantd.v1.WriteResult
+	74, // 90: grantd.v1.PolicyService.ListConditions:output_type -> grantd.v1.ListConditionsResponse
+	62, // 91: grantd.v1.GroupService.CreateGroup:output_type -> grantd.v1.WriteResult
+	62, // 92: grantd.v1.GroupService.DeleteGroup:output_type -> grantd.v1.WriteResult
+	62, // 93: grantd.v1.GroupService.AddGroupAdmin:output_type -> grantd.v1.WriteResult
+	62, // 94: grantd.v1.GroupService.RemoveGroupAdmin:output_type -> grantd.v1.WriteResult
+	62, // 95: grantd.v1.GroupService.AddMember:output_type -> grantd.v1.WriteResult
+	62, // 96: grantd.v1.GroupService.RemoveMember:output_type -> grantd.v1.WriteResult
+	75, // 97: grantd.v1.GroupService.ListGroups:output_type -> grantd.v1.ListGroupsResponse
+	76, // 98: grantd.v1.GroupService.ListMemberships:output_type -> grantd.v1.ListMembershipsResponse
+	62, // 99: grantd.v1.GroupService.PutActionSet:output_type -> grantd.v1.WriteResult
+	62, // 100: grantd.v1.GroupService.RemoveActions:output_type -> grantd.v1.WriteResult
+	62, // 101: grantd.v1.GroupService.DeleteActionSet:output_type -> grantd.v1.WriteResult
+	62, // 102: grantd.v1.GroupService.MigrateDelegations:output_type -> grantd.v1.WriteResult
+	77, // 103: grantd.v1.GroupService.ListActionSets:output_type -> grantd.v1.ListActionSetsResponse
+	62, // 104: grantd.v1.GroupService.PutDirectoryEntry:output_type -> grantd.v1.WriteResult
+	62, // 105: grantd.v1.GroupService.DeleteDirectoryEntry:output_type -> grantd.v1.WriteResult
+	62, // 106: grantd.v1.GroupService.Deprovision:output_type -> grantd.v1.WriteResult
+	62, // 107: grantd.v1.GroupService.AddDirectoryMember:output_type -> grantd.v1.WriteResult
+	62, // 108: grantd.v1.GroupService.RemoveDirectoryMember:output_type -> grantd.v1.WriteResult
+	78, // 109: grantd.v1.GroupService.ListDirectoryEntries:output_type -> grantd.v1.ListDirectoryEntriesResponse
+	62, // 110: grantd.v1.AdminService.AddRole:output_type -> grantd.v1.WriteResult
+	62, // 111: grantd.v1.AdminService.RemoveRole:output_type -> grantd.v1.WriteResult
+	79, // 112: grantd.v1.AdminService.ListRoles:output_type -> grantd.v1.ListRolesResponse
+	62, // 113: grantd.v1.AdminService.SetQuota:output_type -> grantd.v1.WriteResult
+	80, // 114: grantd.v1.AdminService.ListQuotas:output_type -> grantd.v1.ListQuotasResponse
+	62, // 115: grantd.v1.AdminService.RevokeCertificate:output_type -> grantd.v1.WriteResult
+	62, // 116: grantd.v1.AdminService.RevokeToken:output_type -> grantd.v1.WriteResult
+	81, // 117: grantd.v1.AdminService.ListRevokedCertificates:output_type -> grantd.v1.ListRevokedCertificatesResponse
+	62, // 118: grantd.v1.AdminService.RetireAuthority:output_type -> grantd.v1.WriteResult
+	62, // 119: grantd.v1.AdminService.RecordAuthorityScopes:output_type -> grantd.v1.WriteResult
+	62, // 120: grantd.v1.AdminService.SuspendSubject:output_type -> grantd.v1.WriteResult
+	62, // 121: grantd.v1.AdminService.ReinstateSubject:output_type -> grantd.v1.WriteResult
+	82, // 122: grantd.v1.AdminService.ListSuspendedSubjects:output_type -> grantd.v1.ListSuspendedSubjectsResponse
+	62, // 123: grantd.v1.AdminService.LinkSubject:output_type -> grantd.v1.WriteResult
+	62, // 124: grantd.v1.AdminService.UnlinkSubject:output_type -> grantd.v1.WriteResult
+	62, // 125: grantd.v1.AdminService.ConfirmPerson:output_type -> grantd.v1.WriteResult
+	83, // 126: grantd.v1.AdminService.ListPeople:output_type -> grantd.v1.ListPeopleResponse
+	84, // 127: grantd.v1.AdminService.GetStatus:output_type -> grantd.v1.GetStatusResponse
+	62, // 128: grantd.v1.AdminService.PutNode:output_type -> grantd.v1.WriteResult
+	62, // 129: grantd.v1.AdminService.RemoveNode:output_type -> grantd.v1.WriteResult
+	62, // 130: grantd.v1.AdminService.ReportNodeKeys:output_type -> grantd.v1.WriteResult
+	85, // 131: grantd.v1.AdminService.AcceptDataLoss:output_type -> grantd.v1.AcceptDataLossResponse
+	86, // 132: grantd.v1.AdminService.ConfirmDisks:output_type -> grantd.v1.ConfirmDisksResponse
+	87, // 133: grantd.v1.AdminService.StageNode:output_type -> grantd.v1.StageNodeResponse
+	62, // 134: grantd.v1.AdminService.AcceptGrants:output_type -> grantd.v1.WriteResult
+	62, // 135: grantd.v1.AdminService.AcceptTime:output_type -> grantd.v1.WriteResult
+	68, // [68:136] is the sub-list for method output_type
+	0,  // [0:68] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name

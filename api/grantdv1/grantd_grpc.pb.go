@@ -26,6 +26,7 @@ const (
 	PermissionService_RevokeSubject_FullMethodName = "/grantd.v1.PermissionService/RevokeSubject"
 	PermissionService_RecordImport_FullMethodName  = "/grantd.v1.PermissionService/RecordImport"
 	PermissionService_BatchWrite_FullMethodName    = "/grantd.v1.PermissionService/BatchWrite"
+	PermissionService_AtomicWrite_FullMethodName   = "/grantd.v1.PermissionService/AtomicWrite"
 	PermissionService_Check_FullMethodName         = "/grantd.v1.PermissionService/Check"
 	PermissionService_BatchCheck_FullMethodName    = "/grantd.v1.PermissionService/BatchCheck"
 	PermissionService_CheckStream_FullMethodName   = "/grantd.v1.PermissionService/CheckStream"
@@ -59,6 +60,8 @@ type PermissionServiceClient interface {
 	RecordImport(ctx context.Context, in *RecordImportRequest, opts ...grpc.CallOption) (*WriteResult, error)
 	// Runs independent writes in order. Each succeeds or fails by itself.
 	BatchWrite(ctx context.Context, in *BatchWriteRequest, opts ...grpc.CallOption) (*BatchWriteResponse, error)
+	// Applies several writes together, or none of them. Each needs the same authority as by itself.
+	AtomicWrite(ctx context.Context, in *AtomicWriteRequest, opts ...grpc.CallOption) (*WriteResult, error)
 	// Decides whether a subject may perform an action on a resource.
 	Check(ctx context.Context, in *CheckRequest, opts ...grpc.CallOption) (*CheckResponse, error)
 	// Decides several checks. The call fails as a whole if one cannot be decided.
@@ -151,6 +154,16 @@ func (c *permissionServiceClient) BatchWrite(ctx context.Context, in *BatchWrite
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(BatchWriteResponse)
 	err := c.cc.Invoke(ctx, PermissionService_BatchWrite_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *permissionServiceClient) AtomicWrite(ctx context.Context, in *AtomicWriteRequest, opts ...grpc.CallOption) (*WriteResult, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(WriteResult)
+	err := c.cc.Invoke(ctx, PermissionService_AtomicWrite_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -272,6 +285,8 @@ type PermissionServiceServer interface {
 	RecordImport(context.Context, *RecordImportRequest) (*WriteResult, error)
 	// Runs independent writes in order. Each succeeds or fails by itself.
 	BatchWrite(context.Context, *BatchWriteRequest) (*BatchWriteResponse, error)
+	// Applies several writes together, or none of them. Each needs the same authority as by itself.
+	AtomicWrite(context.Context, *AtomicWriteRequest) (*WriteResult, error)
 	// Decides whether a subject may perform an action on a resource.
 	Check(context.Context, *CheckRequest) (*CheckResponse, error)
 	// Decides several checks. The call fails as a whole if one cannot be decided.
@@ -320,6 +335,9 @@ func (UnimplementedPermissionServiceServer) RecordImport(context.Context, *Recor
 }
 func (UnimplementedPermissionServiceServer) BatchWrite(context.Context, *BatchWriteRequest) (*BatchWriteResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method BatchWrite not implemented")
+}
+func (UnimplementedPermissionServiceServer) AtomicWrite(context.Context, *AtomicWriteRequest) (*WriteResult, error) {
+	return nil, status.Error(codes.Unimplemented, "method AtomicWrite not implemented")
 }
 func (UnimplementedPermissionServiceServer) Check(context.Context, *CheckRequest) (*CheckResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Check not implemented")
@@ -491,6 +509,24 @@ func _PermissionService_BatchWrite_Handler(srv interface{}, ctx context.Context,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(PermissionServiceServer).BatchWrite(ctx, req.(*BatchWriteRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _PermissionService_AtomicWrite_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AtomicWriteRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PermissionServiceServer).AtomicWrite(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: PermissionService_AtomicWrite_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PermissionServiceServer).AtomicWrite(ctx, req.(*AtomicWriteRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -680,6 +716,10 @@ var PermissionService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "BatchWrite",
 			Handler:    _PermissionService_BatchWrite_Handler,
+		},
+		{
+			MethodName: "AtomicWrite",
+			Handler:    _PermissionService_AtomicWrite_Handler,
 		},
 		{
 			MethodName: "Check",

@@ -1425,6 +1425,7 @@ type Write struct {
 	//	*Write_DeleteDenyRule
 	//	*Write_PutCondition
 	//	*Write_DeleteCondition
+	//	*Write_AtomicWrite
 	//	*Write_MigrateDelegations
 	Operation     isWrite_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
@@ -1918,6 +1919,15 @@ func (x *Write) GetDeleteCondition() *DeleteConditionRequest {
 	return nil
 }
 
+func (x *Write) GetAtomicWrite() *AtomicWriteRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*Write_AtomicWrite); ok {
+			return x.AtomicWrite
+		}
+	}
+	return nil
+}
+
 func (x *Write) GetMigrateDelegations() *MigrateDelegationsRequest {
 	if x != nil {
 		if x, ok := x.Operation.(*Write_MigrateDelegations); ok {
@@ -2131,6 +2141,10 @@ type Write_DeleteCondition struct {
 	DeleteCondition *DeleteConditionRequest `protobuf:"bytes,83,opt,name=delete_condition,json=deleteCondition,proto3,oneof"`
 }
 
+type Write_AtomicWrite struct {
+	AtomicWrite *AtomicWriteRequest `protobuf:"bytes,84,opt,name=atomic_write,json=atomicWrite,proto3,oneof"`
+}
+
 type Write_MigrateDelegations struct {
 	MigrateDelegations *MigrateDelegationsRequest `protobuf:"bytes,36,opt,name=migrate_delegations,json=migrateDelegations,proto3,oneof"`
 }
@@ -2235,6 +2249,8 @@ func (*Write_PutCondition) isWrite_Operation() {}
 
 func (*Write_DeleteCondition) isWrite_Operation() {}
 
+func (*Write_AtomicWrite) isWrite_Operation() {}
+
 func (*Write_MigrateDelegations) isWrite_Operation() {}
 
 // WriteResult is the outcome of one write.
@@ -2257,7 +2273,9 @@ type WriteResult struct {
 	// The new or renewed membership.
 	Membership *Membership `protobuf:"bytes,20,opt,name=membership,proto3" json:"membership,omitempty"`
 	// The new or replaced deny rule.
-	DenyRule      *DenyRule `protobuf:"bytes,21,opt,name=deny_rule,json=denyRule,proto3" json:"deny_rule,omitempty"`
+	DenyRule *DenyRule `protobuf:"bytes,21,opt,name=deny_rule,json=denyRule,proto3" json:"deny_rule,omitempty"`
+	// For AtomicWrite: the result of each of its writes.
+	Results       []*WriteResult `protobuf:"bytes,22,rep,name=results,proto3" json:"results,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2351,6 +2369,13 @@ func (x *WriteResult) GetMembership() *Membership {
 func (x *WriteResult) GetDenyRule() *DenyRule {
 	if x != nil {
 		return x.DenyRule
+	}
+	return nil
+}
+
+func (x *WriteResult) GetResults() []*WriteResult {
+	if x != nil {
+		return x.Results
 	}
 	return nil
 }
@@ -2457,8 +2482,12 @@ func (x *Removal) GetRemainingPath() []string {
 }
 
 type BatchWriteRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Writes        []*Write               `protobuf:"bytes,1,rep,name=writes,proto3" json:"writes,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Writes []*Write               `protobuf:"bytes,1,rep,name=writes,proto3" json:"writes,omitempty"`
+	// Runs the writes as one AtomicWrite, under the operation ID of the first. If it fails, every result has its error.
+	Atomic bool `protobuf:"varint,2,opt,name=atomic,proto3" json:"atomic,omitempty"`
+	// Requires atomic.
+	Preconditions []*Precondition `protobuf:"bytes,3,rep,name=preconditions,proto3" json:"preconditions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2500,6 +2529,389 @@ func (x *BatchWriteRequest) GetWrites() []*Write {
 	return nil
 }
 
+func (x *BatchWriteRequest) GetAtomic() bool {
+	if x != nil {
+		return x.Atomic
+	}
+	return false
+}
+
+func (x *BatchWriteRequest) GetPreconditions() []*Precondition {
+	if x != nil {
+		return x.Preconditions
+	}
+	return nil
+}
+
+// AtomicWriteRequest applies all of its writes at one log index, or none. The field of a refusal names the cause, such as "writes[2].group".
+type AtomicWriteRequest struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	OperationId string                 `protobuf:"bytes,1,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
+	// At most 100. They run in order, except that revoke and remove_member run last. Their own operation IDs are ignored.
+	Writes []*AtomicStep `protobuf:"bytes,2,rep,name=writes,proto3" json:"writes,omitempty"`
+	// At most 100. All must hold before the first write.
+	Preconditions []*Precondition `protobuf:"bytes,3,rep,name=preconditions,proto3" json:"preconditions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AtomicWriteRequest) Reset() {
+	*x = AtomicWriteRequest{}
+	mi := &file_grantd_v1_write_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AtomicWriteRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AtomicWriteRequest) ProtoMessage() {}
+
+func (x *AtomicWriteRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_grantd_v1_write_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AtomicWriteRequest.ProtoReflect.Descriptor instead.
+func (*AtomicWriteRequest) Descriptor() ([]byte, []int) {
+	return file_grantd_v1_write_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *AtomicWriteRequest) GetOperationId() string {
+	if x != nil {
+		return x.OperationId
+	}
+	return ""
+}
+
+func (x *AtomicWriteRequest) GetWrites() []*AtomicStep {
+	if x != nil {
+		return x.Writes
+	}
+	return nil
+}
+
+func (x *AtomicWriteRequest) GetPreconditions() []*Precondition {
+	if x != nil {
+		return x.Preconditions
+	}
+	return nil
+}
+
+// AtomicStep has those fields of Write, with their numbers, that an AtomicWrite can contain.
+type AtomicStep struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Types that are valid to be assigned to Operation:
+	//
+	//	*AtomicStep_Grant
+	//	*AtomicStep_Delegate
+	//	*AtomicStep_Revoke
+	//	*AtomicStep_CreateGroup
+	//	*AtomicStep_AddMember
+	//	*AtomicStep_RemoveMember
+	//	*AtomicStep_PutActionSet
+	//	*AtomicStep_PutDenyRule
+	//	*AtomicStep_DeleteDenyRule
+	//	*AtomicStep_PutCondition
+	//	*AtomicStep_DeleteCondition
+	Operation     isAtomicStep_Operation `protobuf_oneof:"operation"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AtomicStep) Reset() {
+	*x = AtomicStep{}
+	mi := &file_grantd_v1_write_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AtomicStep) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AtomicStep) ProtoMessage() {}
+
+func (x *AtomicStep) ProtoReflect() protoreflect.Message {
+	mi := &file_grantd_v1_write_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AtomicStep.ProtoReflect.Descriptor instead.
+func (*AtomicStep) Descriptor() ([]byte, []int) {
+	return file_grantd_v1_write_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *AtomicStep) GetOperation() isAtomicStep_Operation {
+	if x != nil {
+		return x.Operation
+	}
+	return nil
+}
+
+func (x *AtomicStep) GetGrant() *GrantRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*AtomicStep_Grant); ok {
+			return x.Grant
+		}
+	}
+	return nil
+}
+
+func (x *AtomicStep) GetDelegate() *DelegateRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*AtomicStep_Delegate); ok {
+			return x.Delegate
+		}
+	}
+	return nil
+}
+
+func (x *AtomicStep) GetRevoke() *RevokeRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*AtomicStep_Revoke); ok {
+			return x.Revoke
+		}
+	}
+	return nil
+}
+
+func (x *AtomicStep) GetCreateGroup() *CreateGroupRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*AtomicStep_CreateGroup); ok {
+			return x.CreateGroup
+		}
+	}
+	return nil
+}
+
+func (x *AtomicStep) GetAddMember() *AddMemberRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*AtomicStep_AddMember); ok {
+			return x.AddMember
+		}
+	}
+	return nil
+}
+
+func (x *AtomicStep) GetRemoveMember() *RemoveMemberRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*AtomicStep_RemoveMember); ok {
+			return x.RemoveMember
+		}
+	}
+	return nil
+}
+
+func (x *AtomicStep) GetPutActionSet() *ActionSetRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*AtomicStep_PutActionSet); ok {
+			return x.PutActionSet
+		}
+	}
+	return nil
+}
+
+func (x *AtomicStep) GetPutDenyRule() *PutDenyRuleRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*AtomicStep_PutDenyRule); ok {
+			return x.PutDenyRule
+		}
+	}
+	return nil
+}
+
+func (x *AtomicStep) GetDeleteDenyRule() *DeleteDenyRuleRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*AtomicStep_DeleteDenyRule); ok {
+			return x.DeleteDenyRule
+		}
+	}
+	return nil
+}
+
+func (x *AtomicStep) GetPutCondition() *PutConditionRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*AtomicStep_PutCondition); ok {
+			return x.PutCondition
+		}
+	}
+	return nil
+}
+
+func (x *AtomicStep) GetDeleteCondition() *DeleteConditionRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*AtomicStep_DeleteCondition); ok {
+			return x.DeleteCondition
+		}
+	}
+	return nil
+}
+
+type isAtomicStep_Operation interface {
+	isAtomicStep_Operation()
+}
+
+type AtomicStep_Grant struct {
+	Grant *GrantRequest `protobuf:"bytes,1,opt,name=grant,proto3,oneof"`
+}
+
+type AtomicStep_Delegate struct {
+	Delegate *DelegateRequest `protobuf:"bytes,2,opt,name=delegate,proto3,oneof"`
+}
+
+type AtomicStep_Revoke struct {
+	Revoke *RevokeRequest `protobuf:"bytes,3,opt,name=revoke,proto3,oneof"`
+}
+
+type AtomicStep_CreateGroup struct {
+	CreateGroup *CreateGroupRequest `protobuf:"bytes,27,opt,name=create_group,json=createGroup,proto3,oneof"`
+}
+
+type AtomicStep_AddMember struct {
+	AddMember *AddMemberRequest `protobuf:"bytes,31,opt,name=add_member,json=addMember,proto3,oneof"`
+}
+
+type AtomicStep_RemoveMember struct {
+	RemoveMember *RemoveMemberRequest `protobuf:"bytes,32,opt,name=remove_member,json=removeMember,proto3,oneof"`
+}
+
+type AtomicStep_PutActionSet struct {
+	PutActionSet *ActionSetRequest `protobuf:"bytes,33,opt,name=put_action_set,json=putActionSet,proto3,oneof"`
+}
+
+type AtomicStep_PutDenyRule struct {
+	PutDenyRule *PutDenyRuleRequest `protobuf:"bytes,80,opt,name=put_deny_rule,json=putDenyRule,proto3,oneof"`
+}
+
+type AtomicStep_DeleteDenyRule struct {
+	DeleteDenyRule *DeleteDenyRuleRequest `protobuf:"bytes,81,opt,name=delete_deny_rule,json=deleteDenyRule,proto3,oneof"`
+}
+
+type AtomicStep_PutCondition struct {
+	PutCondition *PutConditionRequest `protobuf:"bytes,82,opt,name=put_condition,json=putCondition,proto3,oneof"`
+}
+
+type AtomicStep_DeleteCondition struct {
+	DeleteCondition *DeleteConditionRequest `protobuf:"bytes,83,opt,name=delete_condition,json=deleteCondition,proto3,oneof"`
+}
+
+func (*AtomicStep_Grant) isAtomicStep_Operation() {}
+
+func (*AtomicStep_Delegate) isAtomicStep_Operation() {}
+
+func (*AtomicStep_Revoke) isAtomicStep_Operation() {}
+
+func (*AtomicStep_CreateGroup) isAtomicStep_Operation() {}
+
+func (*AtomicStep_AddMember) isAtomicStep_Operation() {}
+
+func (*AtomicStep_RemoveMember) isAtomicStep_Operation() {}
+
+func (*AtomicStep_PutActionSet) isAtomicStep_Operation() {}
+
+func (*AtomicStep_PutDenyRule) isAtomicStep_Operation() {}
+
+func (*AtomicStep_DeleteDenyRule) isAtomicStep_Operation() {}
+
+func (*AtomicStep_PutCondition) isAtomicStep_Operation() {}
+
+func (*AtomicStep_DeleteCondition) isAtomicStep_Operation() {}
+
+// Precondition requires a grant or a direct membership that is neither revoked nor expired.
+type Precondition struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Give either grant_id, or group with one of subject and member_group.
+	GrantId     string `protobuf:"bytes,1,opt,name=grant_id,json=grantId,proto3" json:"grant_id,omitempty"`
+	Group       string `protobuf:"bytes,2,opt,name=group,proto3" json:"group,omitempty"`
+	Subject     string `protobuf:"bytes,3,opt,name=subject,proto3" json:"subject,omitempty"`
+	MemberGroup string `protobuf:"bytes,4,opt,name=member_group,json=memberGroup,proto3" json:"member_group,omitempty"`
+	// Requires instead that there is no such grant or membership.
+	Absent        bool `protobuf:"varint,5,opt,name=absent,proto3" json:"absent,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Precondition) Reset() {
+	*x = Precondition{}
+	mi := &file_grantd_v1_write_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Precondition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Precondition) ProtoMessage() {}
+
+func (x *Precondition) ProtoReflect() protoreflect.Message {
+	mi := &file_grantd_v1_write_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Precondition.ProtoReflect.Descriptor instead.
+func (*Precondition) Descriptor() ([]byte, []int) {
+	return file_grantd_v1_write_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *Precondition) GetGrantId() string {
+	if x != nil {
+		return x.GrantId
+	}
+	return ""
+}
+
+func (x *Precondition) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
+}
+
+func (x *Precondition) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
+}
+
+func (x *Precondition) GetMemberGroup() string {
+	if x != nil {
+		return x.MemberGroup
+	}
+	return ""
+}
+
+func (x *Precondition) GetAbsent() bool {
+	if x != nil {
+		return x.Absent
+	}
+	return false
+}
+
 type BatchWriteResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Results       []*WriteResult         `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
@@ -2509,7 +2921,7 @@ type BatchWriteResponse struct {
 
 func (x *BatchWriteResponse) Reset() {
 	*x = BatchWriteResponse{}
-	mi := &file_grantd_v1_write_proto_msgTypes[19]
+	mi := &file_grantd_v1_write_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2521,7 +2933,7 @@ func (x *BatchWriteResponse) String() string {
 func (*BatchWriteResponse) ProtoMessage() {}
 
 func (x *BatchWriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_write_proto_msgTypes[19]
+	mi := &file_grantd_v1_write_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2534,7 +2946,7 @@ func (x *BatchWriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchWriteResponse.ProtoReflect.Descriptor instead.
 func (*BatchWriteResponse) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_write_proto_rawDescGZIP(), []int{19}
+	return file_grantd_v1_write_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *BatchWriteResponse) GetResults() []*WriteResult {
@@ -2556,7 +2968,7 @@ type RevokeTokenRequest struct {
 
 func (x *RevokeTokenRequest) Reset() {
 	*x = RevokeTokenRequest{}
-	mi := &file_grantd_v1_write_proto_msgTypes[20]
+	mi := &file_grantd_v1_write_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2568,7 +2980,7 @@ func (x *RevokeTokenRequest) String() string {
 func (*RevokeTokenRequest) ProtoMessage() {}
 
 func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_write_proto_msgTypes[20]
+	mi := &file_grantd_v1_write_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2581,7 +2993,7 @@ func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_write_proto_rawDescGZIP(), []int{20}
+	return file_grantd_v1_write_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RevokeTokenRequest) GetOperationId() string {
@@ -2618,7 +3030,7 @@ type RecordAuthorityScopesRequest struct {
 
 func (x *RecordAuthorityScopesRequest) Reset() {
 	*x = RecordAuthorityScopesRequest{}
-	mi := &file_grantd_v1_write_proto_msgTypes[21]
+	mi := &file_grantd_v1_write_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2630,7 +3042,7 @@ func (x *RecordAuthorityScopesRequest) String() string {
 func (*RecordAuthorityScopesRequest) ProtoMessage() {}
 
 func (x *RecordAuthorityScopesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_write_proto_msgTypes[21]
+	mi := &file_grantd_v1_write_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2643,7 +3055,7 @@ func (x *RecordAuthorityScopesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordAuthorityScopesRequest.ProtoReflect.Descriptor instead.
 func (*RecordAuthorityScopesRequest) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_write_proto_rawDescGZIP(), []int{21}
+	return file_grantd_v1_write_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RecordAuthorityScopesRequest) GetOperationId() string {
@@ -2681,7 +3093,7 @@ type AuthorityScope struct {
 
 func (x *AuthorityScope) Reset() {
 	*x = AuthorityScope{}
-	mi := &file_grantd_v1_write_proto_msgTypes[22]
+	mi := &file_grantd_v1_write_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2693,7 +3105,7 @@ func (x *AuthorityScope) String() string {
 func (*AuthorityScope) ProtoMessage() {}
 
 func (x *AuthorityScope) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_write_proto_msgTypes[22]
+	mi := &file_grantd_v1_write_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2706,7 +3118,7 @@ func (x *AuthorityScope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuthorityScope.ProtoReflect.Descriptor instead.
 func (*AuthorityScope) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_write_proto_rawDescGZIP(), []int{22}
+	return file_grantd_v1_write_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *AuthorityScope) GetKeyFingerprint() []byte {
@@ -2869,7 +3281,7 @@ const file_grantd_v1_write_proto_rawDesc = "" +
 	"\x05Audit\x12\x15\n" +
 	"\x11AUDIT_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aROUTINE\x10\x01\x12\f\n" +
-	"\bSECURITY\x10\x02\"\x81\"\n" +
+	"\bSECURITY\x10\x02\"\xd1\"\n" +
 	"\x05Write\x12;\n" +
 	"\x05grant\x18\x01 \x01(\v2\x17.grantd.v1.GrantRequestB\n" +
 	"\xa2\x9f\x19\x06\b\x01\x10\x01\x18\x01H\x00R\x05grant\x12D\n" +
@@ -2975,10 +3387,12 @@ const file_grantd_v1_write_proto_rawDesc = "" +
 	"\rput_condition\x18R \x01(\v2\x1e.grantd.v1.PutConditionRequestB\n" +
 	"\xa2\x9f\x19\x06\b\x01\x10\x02\x18\x05H\x00R\fputCondition\x12Z\n" +
 	"\x10delete_condition\x18S \x01(\v2!.grantd.v1.DeleteConditionRequestB\n" +
-	"\xa2\x9f\x19\x06\b\x02\x10\x02\x18\x05H\x00R\x0fdeleteCondition\x12c\n" +
+	"\xa2\x9f\x19\x06\b\x02\x10\x02\x18\x05H\x00R\x0fdeleteCondition\x12N\n" +
+	"\fatomic_write\x18T \x01(\v2\x1d.grantd.v1.AtomicWriteRequestB\n" +
+	"\xa2\x9f\x19\x06\b\x01\x10\x01\x18\x05H\x00R\vatomicWrite\x12c\n" +
 	"\x13migrate_delegations\x18$ \x01(\v2$.grantd.v1.MigrateDelegationsRequestB\n" +
 	"\xa2\x9f\x19\x06\b\x03\x10\x01\x18\x05H\x00R\x12migrateDelegationsB\v\n" +
-	"\toperation\"\xb3\x03\n" +
+	"\toperation\"\xe5\x03\n" +
 	"\vWriteResult\x12&\n" +
 	"\x05grant\x18\x01 \x01(\v2\x10.grantd.v1.GrantR\x05grant\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x129\n" +
@@ -2991,7 +3405,8 @@ const file_grantd_v1_write_proto_rawDesc = "" +
 	"\n" +
 	"membership\x18\x14 \x01(\v2\x15.grantd.v1.MembershipR\n" +
 	"membership\x120\n" +
-	"\tdeny_rule\x18\x15 \x01(\v2\x13.grantd.v1.DenyRuleR\bdenyRule\"\xfb\x01\n" +
+	"\tdeny_rule\x18\x15 \x01(\v2\x13.grantd.v1.DenyRuleR\bdenyRule\x120\n" +
+	"\aresults\x18\x16 \x03(\v2\x16.grantd.v1.WriteResultR\aresults\"\xfb\x01\n" +
 	"\aRemoval\x12\x18\n" +
 	"\amatched\x18\x01 \x01(\bR\amatched\x12\x1f\n" +
 	"\vgrant_count\x18\x02 \x01(\rR\n" +
@@ -3000,9 +3415,36 @@ const file_grantd_v1_write_proto_rawDesc = "" +
 	"\rrequest_count\x18\x04 \x01(\rR\frequestCount\x12 \n" +
 	"\vdescription\x18\x05 \x01(\tR\vdescription\x12)\n" +
 	"\x10membership_count\x18\x14 \x01(\rR\x0fmembershipCount\x12%\n" +
-	"\x0eremaining_path\x18\x15 \x03(\tR\rremainingPath\"=\n" +
+	"\x0eremaining_path\x18\x15 \x03(\tR\rremainingPath\"\x94\x01\n" +
 	"\x11BatchWriteRequest\x12(\n" +
-	"\x06writes\x18\x01 \x03(\v2\x10.grantd.v1.WriteR\x06writes\"F\n" +
+	"\x06writes\x18\x01 \x03(\v2\x10.grantd.v1.WriteR\x06writes\x12\x16\n" +
+	"\x06atomic\x18\x02 \x01(\bR\x06atomic\x12=\n" +
+	"\rpreconditions\x18\x03 \x03(\v2\x17.grantd.v1.PreconditionR\rpreconditions\"\xa5\x01\n" +
+	"\x12AtomicWriteRequest\x12!\n" +
+	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12-\n" +
+	"\x06writes\x18\x02 \x03(\v2\x15.grantd.v1.AtomicStepR\x06writes\x12=\n" +
+	"\rpreconditions\x18\x03 \x03(\v2\x17.grantd.v1.PreconditionR\rpreconditions\"\xf0\x05\n" +
+	"\n" +
+	"AtomicStep\x12/\n" +
+	"\x05grant\x18\x01 \x01(\v2\x17.grantd.v1.GrantRequestH\x00R\x05grant\x128\n" +
+	"\bdelegate\x18\x02 \x01(\v2\x1a.grantd.v1.DelegateRequestH\x00R\bdelegate\x122\n" +
+	"\x06revoke\x18\x03 \x01(\v2\x18.grantd.v1.RevokeRequestH\x00R\x06revoke\x12B\n" +
+	"\fcreate_group\x18\x1b \x01(\v2\x1d.grantd.v1.CreateGroupRequestH\x00R\vcreateGroup\x12<\n" +
+	"\n" +
+	"add_member\x18\x1f \x01(\v2\x1b.grantd.v1.AddMemberRequestH\x00R\taddMember\x12E\n" +
+	"\rremove_member\x18  \x01(\v2\x1e.grantd.v1.RemoveMemberRequestH\x00R\fremoveMember\x12C\n" +
+	"\x0eput_action_set\x18! \x01(\v2\x1b.grantd.v1.ActionSetRequestH\x00R\fputActionSet\x12C\n" +
+	"\rput_deny_rule\x18P \x01(\v2\x1d.grantd.v1.PutDenyRuleRequestH\x00R\vputDenyRule\x12L\n" +
+	"\x10delete_deny_rule\x18Q \x01(\v2 .grantd.v1.DeleteDenyRuleRequestH\x00R\x0edeleteDenyRule\x12E\n" +
+	"\rput_condition\x18R \x01(\v2\x1e.grantd.v1.PutConditionRequestH\x00R\fputCondition\x12N\n" +
+	"\x10delete_condition\x18S \x01(\v2!.grantd.v1.DeleteConditionRequestH\x00R\x0fdeleteConditionB\v\n" +
+	"\toperation\"\x94\x01\n" +
+	"\fPrecondition\x12\x19\n" +
+	"\bgrant_id\x18\x01 \x01(\tR\agrantId\x12\x14\n" +
+	"\x05group\x18\x02 \x01(\tR\x05group\x12\x18\n" +
+	"\asubject\x18\x03 \x01(\tR\asubject\x12!\n" +
+	"\fmember_group\x18\x04 \x01(\tR\vmemberGroup\x12\x16\n" +
+	"\x06absent\x18\x05 \x01(\bR\x06absent\"F\n" +
 	"\x12BatchWriteResponse\x120\n" +
 	"\aresults\x18\x01 \x03(\v2\x16.grantd.v1.WriteResultR\aresults\"j\n" +
 	"\x12RevokeTokenRequest\x12!\n" +
@@ -3032,7 +3474,7 @@ func file_grantd_v1_write_proto_rawDescGZIP() []byte {
 }
 
 var file_grantd_v1_write_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_grantd_v1_write_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_grantd_v1_write_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_grantd_v1_write_proto_goTypes = []any{
 	(WriteDeclaration_Class)(0),          // 0: grantd.v1.WriteDeclaration.Class
 	(WriteDeclaration_Audit)(0),          // 1: grantd.v1.WriteDeclaration.Audit
@@ -3055,145 +3497,164 @@ var file_grantd_v1_write_proto_goTypes = []any{
 	(*WriteResult)(nil),                  // 18: grantd.v1.WriteResult
 	(*Removal)(nil),                      // 19: grantd.v1.Removal
 	(*BatchWriteRequest)(nil),            // 20: grantd.v1.BatchWriteRequest
-	(*BatchWriteResponse)(nil),           // 21: grantd.v1.BatchWriteResponse
-	(*RevokeTokenRequest)(nil),           // 22: grantd.v1.RevokeTokenRequest
-	(*RecordAuthorityScopesRequest)(nil), // 23: grantd.v1.RecordAuthorityScopesRequest
-	(*AuthorityScope)(nil),               // 24: grantd.v1.AuthorityScope
-	(*durationpb.Duration)(nil),          // 25: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),        // 26: google.protobuf.Timestamp
-	(*ImportOptions)(nil),                // 27: grantd.v1.ImportOptions
-	(*RemoveMemberRequest)(nil),          // 28: grantd.v1.RemoveMemberRequest
-	(*AddMemberRequest)(nil),             // 29: grantd.v1.AddMemberRequest
-	(*ServerKeyChange)(nil),              // 30: grantd.v1.ServerKeyChange
-	(*Interval)(nil),                     // 31: grantd.v1.Interval
-	(*PutNodeRequest)(nil),               // 32: grantd.v1.PutNodeRequest
-	(*RemoveNodeRequest)(nil),            // 33: grantd.v1.RemoveNodeRequest
-	(*ReportNodeKeysRequest)(nil),        // 34: grantd.v1.ReportNodeKeysRequest
-	(*CreateEntitlementRequest)(nil),     // 35: grantd.v1.CreateEntitlementRequest
-	(*RevokeEntitlementRequest)(nil),     // 36: grantd.v1.RevokeEntitlementRequest
-	(*RequestAccessRequest)(nil),         // 37: grantd.v1.RequestAccessRequest
-	(*ReviewRequest)(nil),                // 38: grantd.v1.ReviewRequest
-	(*CreateGroupRequest)(nil),           // 39: grantd.v1.CreateGroupRequest
-	(*DeleteGroupRequest)(nil),           // 40: grantd.v1.DeleteGroupRequest
-	(*GroupAdminRequest)(nil),            // 41: grantd.v1.GroupAdminRequest
-	(*ActionSetRequest)(nil),             // 42: grantd.v1.ActionSetRequest
-	(*DeleteActionSetRequest)(nil),       // 43: grantd.v1.DeleteActionSetRequest
-	(*SetQuotaRequest)(nil),              // 44: grantd.v1.SetQuotaRequest
-	(*UpdateEntitlementRequest)(nil),     // 45: grantd.v1.UpdateEntitlementRequest
-	(*RecordNotificationRequest)(nil),    // 46: grantd.v1.RecordNotificationRequest
-	(*PutDirectoryEntryRequest)(nil),     // 47: grantd.v1.PutDirectoryEntryRequest
-	(*DeleteDirectoryEntryRequest)(nil),  // 48: grantd.v1.DeleteDirectoryEntryRequest
-	(*DeprovisionRequest)(nil),           // 49: grantd.v1.DeprovisionRequest
-	(*DirectoryMemberRequest)(nil),       // 50: grantd.v1.DirectoryMemberRequest
-	(*LinkSubjectRequest)(nil),           // 51: grantd.v1.LinkSubjectRequest
-	(*UnlinkSubjectRequest)(nil),         // 52: grantd.v1.UnlinkSubjectRequest
-	(*ConfirmPersonRequest)(nil),         // 53: grantd.v1.ConfirmPersonRequest
-	(*PutDenyRuleRequest)(nil),           // 54: grantd.v1.PutDenyRuleRequest
-	(*DeleteDenyRuleRequest)(nil),        // 55: grantd.v1.DeleteDenyRuleRequest
-	(*PutConditionRequest)(nil),          // 56: grantd.v1.PutConditionRequest
-	(*DeleteConditionRequest)(nil),       // 57: grantd.v1.DeleteConditionRequest
-	(*MigrateDelegationsRequest)(nil),    // 58: grantd.v1.MigrateDelegationsRequest
-	(*Grant)(nil),                        // 59: grantd.v1.Grant
-	(*Error)(nil),                        // 60: grantd.v1.Error
-	(*Entitlement)(nil),                  // 61: grantd.v1.Entitlement
-	(*AccessRequest)(nil),                // 62: grantd.v1.AccessRequest
-	(*Membership)(nil),                   // 63: grantd.v1.Membership
-	(*DenyRule)(nil),                     // 64: grantd.v1.DenyRule
-	(*descriptorpb.FieldOptions)(nil),    // 65: google.protobuf.FieldOptions
+	(*AtomicWriteRequest)(nil),           // 21: grantd.v1.AtomicWriteRequest
+	(*AtomicStep)(nil),                   // 22: grantd.v1.AtomicStep
+	(*Precondition)(nil),                 // 23: grantd.v1.Precondition
+	(*BatchWriteResponse)(nil),           // 24: grantd.v1.BatchWriteResponse
+	(*RevokeTokenRequest)(nil),           // 25: grantd.v1.RevokeTokenRequest
+	(*RecordAuthorityScopesRequest)(nil), // 26: grantd.v1.RecordAuthorityScopesRequest
+	(*AuthorityScope)(nil),               // 27: grantd.v1.AuthorityScope
+	(*durationpb.Duration)(nil),          // 28: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),        // 29: google.protobuf.Timestamp
+	(*ImportOptions)(nil),                // 30: grantd.v1.ImportOptions
+	(*RemoveMemberRequest)(nil),          // 31: grantd.v1.RemoveMemberRequest
+	(*AddMemberRequest)(nil),             // 32: grantd.v1.AddMemberRequest
+	(*ServerKeyChange)(nil),              // 33: grantd.v1.ServerKeyChange
+	(*Interval)(nil),                     // 34: grantd.v1.Interval
+	(*PutNodeRequest)(nil),               // 35: grantd.v1.PutNodeRequest
+	(*RemoveNodeRequest)(nil),            // 36: grantd.v1.RemoveNodeRequest
+	(*ReportNodeKeysRequest)(nil),        // 37: grantd.v1.ReportNodeKeysRequest
+	(*CreateEntitlementRequest)(nil),     // 38: grantd.v1.CreateEntitlementRequest
+	(*RevokeEntitlementRequest)(nil),     // 39: grantd.v1.RevokeEntitlementRequest
+	(*RequestAccessRequest)(nil),         // 40: grantd.v1.RequestAccessRequest
+	(*ReviewRequest)(nil),                // 41: grantd.v1.ReviewRequest
+	(*CreateGroupRequest)(nil),           // 42: grantd.v1.CreateGroupRequest
+	(*DeleteGroupRequest)(nil),           // 43: grantd.v1.DeleteGroupRequest
+	(*GroupAdminRequest)(nil),            // 44: grantd.v1.GroupAdminRequest
+	(*ActionSetRequest)(nil),             // 45: grantd.v1.ActionSetRequest
+	(*DeleteActionSetRequest)(nil),       // 46: grantd.v1.DeleteActionSetRequest
+	(*SetQuotaRequest)(nil),              // 47: grantd.v1.SetQuotaRequest
+	(*UpdateEntitlementRequest)(nil),     // 48: grantd.v1.UpdateEntitlementRequest
+	(*RecordNotificationRequest)(nil),    // 49: grantd.v1.RecordNotificationRequest
+	(*PutDirectoryEntryRequest)(nil),     // 50: grantd.v1.PutDirectoryEntryRequest
+	(*DeleteDirectoryEntryRequest)(nil),  // 51: grantd.v1.DeleteDirectoryEntryRequest
+	(*DeprovisionRequest)(nil),           // 52: grantd.v1.DeprovisionRequest
+	(*DirectoryMemberRequest)(nil),       // 53: grantd.v1.DirectoryMemberRequest
+	(*LinkSubjectRequest)(nil),           // 54: grantd.v1.LinkSubjectRequest
+	(*UnlinkSubjectRequest)(nil),         // 55: grantd.v1.UnlinkSubjectRequest
+	(*ConfirmPersonRequest)(nil),         // 56: grantd.v1.ConfirmPersonRequest
+	(*PutDenyRuleRequest)(nil),           // 57: grantd.v1.PutDenyRuleRequest
+	(*DeleteDenyRuleRequest)(nil),        // 58: grantd.v1.DeleteDenyRuleRequest
+	(*PutConditionRequest)(nil),          // 59: grantd.v1.PutConditionRequest
+	(*DeleteConditionRequest)(nil),       // 60: grantd.v1.DeleteConditionRequest
+	(*MigrateDelegationsRequest)(nil),    // 61: grantd.v1.MigrateDelegationsRequest
+	(*Grant)(nil),                        // 62: grantd.v1.Grant
+	(*Error)(nil),                        // 63: grantd.v1.Error
+	(*Entitlement)(nil),                  // 64: grantd.v1.Entitlement
+	(*AccessRequest)(nil),                // 65: grantd.v1.AccessRequest
+	(*Membership)(nil),                   // 66: grantd.v1.Membership
+	(*DenyRule)(nil),                     // 67: grantd.v1.DenyRule
+	(*descriptorpb.FieldOptions)(nil),    // 68: google.protobuf.FieldOptions
 }
 var file_grantd_v1_write_proto_depIdxs = []int32{
-	25, // 0: grantd.v1.GrantRequest.ttl:type_name -> google.protobuf.Duration
-	26, // 1: grantd.v1.GrantRequest.expires_at:type_name -> google.protobuf.Timestamp
-	26, // 2: grantd.v1.GrantRequest.not_before:type_name -> google.protobuf.Timestamp
-	27, // 3: grantd.v1.GrantRequest.import_options:type_name -> grantd.v1.ImportOptions
-	25, // 4: grantd.v1.DelegateRequest.ttl:type_name -> google.protobuf.Duration
-	26, // 5: grantd.v1.DelegateRequest.expires_at:type_name -> google.protobuf.Timestamp
-	26, // 6: grantd.v1.DelegateRequest.not_before:type_name -> google.protobuf.Timestamp
-	25, // 7: grantd.v1.RenewRequest.ttl:type_name -> google.protobuf.Duration
-	26, // 8: grantd.v1.RenewRequest.expires_at:type_name -> google.protobuf.Timestamp
-	26, // 9: grantd.v1.RecordImportRequest.last_expires_at:type_name -> google.protobuf.Timestamp
-	2,  // 10: grantd.v1.RecordImportRequest.revoked_grant:type_name -> grantd.v1.GrantRequest
-	28, // 11: grantd.v1.RecordImportRequest.removed_member:type_name -> grantd.v1.RemoveMemberRequest
-	29, // 12: grantd.v1.RecordImportRequest.revoked_membership:type_name -> grantd.v1.AddMemberRequest
-	25, // 13: grantd.v1.RoleRequest.max_ttl:type_name -> google.protobuf.Duration
-	25, // 14: grantd.v1.AuditRetention.max_age:type_name -> google.protobuf.Duration
-	25, // 15: grantd.v1.AuditRetention.security_max_age:type_name -> google.protobuf.Duration
-	10, // 16: grantd.v1.SetAuditRetentionRequest.retention:type_name -> grantd.v1.AuditRetention
-	30, // 17: grantd.v1.RetireAuthorityRequest.server_keys:type_name -> grantd.v1.ServerKeyChange
-	26, // 18: grantd.v1.AcceptTimeRequest.time:type_name -> google.protobuf.Timestamp
-	31, // 19: grantd.v1.AcceptTimeRequest.witness_interval:type_name -> grantd.v1.Interval
-	31, // 20: grantd.v1.AcceptTimeRequest.reference_interval:type_name -> grantd.v1.Interval
-	0,  // 21: grantd.v1.WriteDeclaration.class:type_name -> grantd.v1.WriteDeclaration.Class
-	1,  // 22: grantd.v1.WriteDeclaration.audit:type_name -> grantd.v1.WriteDeclaration.Audit
-	2,  // 23: grantd.v1.Write.grant:type_name -> grantd.v1.GrantRequest
-	3,  // 24: grantd.v1.Write.delegate:type_name -> grantd.v1.DelegateRequest
-	6,  // 25: grantd.v1.Write.revoke:type_name -> grantd.v1.RevokeRequest
-	7,  // 26: grantd.v1.Write.revoke_subject:type_name -> grantd.v1.RevokeSubjectRequest
-	8,  // 27: grantd.v1.Write.add_role:type_name -> grantd.v1.RoleRequest
-	8,  // 28: grantd.v1.Write.remove_role:type_name -> grantd.v1.RoleRequest
-	12, // 29: grantd.v1.Write.revoke_certificate:type_name -> grantd.v1.RevokeCertificateRequest
-	14, // 30: grantd.v1.Write.accept_grants:type_name -> grantd.v1.AcceptGrantsRequest
-	32, // 31: grantd.v1.Write.put_node:type_name -> grantd.v1.PutNodeRequest
-	33, // 32: grantd.v1.Write.remove_node:type_name -> grantd.v1.RemoveNodeRequest
-	34, // 33: grantd.v1.Write.report_node_keys:type_name -> grantd.v1.ReportNodeKeysRequest
-	9,  // 34: grantd.v1.Write.suspend_subject:type_name -> grantd.v1.SuspensionRequest
-	9,  // 35: grantd.v1.Write.reinstate_subject:type_name -> grantd.v1.SuspensionRequest
-	35, // 36: grantd.v1.Write.create_entitlement:type_name -> grantd.v1.CreateEntitlementRequest
-	36, // 37: grantd.v1.Write.revoke_entitlement:type_name -> grantd.v1.RevokeEntitlementRequest
-	37, // 38: grantd.v1.Write.request_access:type_name -> grantd.v1.RequestAccessRequest
-	38, // 39: grantd.v1.Write.approve_request:type_name -> grantd.v1.ReviewRequest
-	38, // 40: grantd.v1.Write.deny_request:type_name -> grantd.v1.ReviewRequest
-	38, // 41: grantd.v1.Write.cancel_request:type_name -> grantd.v1.ReviewRequest
-	11, // 42: grantd.v1.Write.set_audit_retention:type_name -> grantd.v1.SetAuditRetentionRequest
-	15, // 43: grantd.v1.Write.accept_time:type_name -> grantd.v1.AcceptTimeRequest
-	13, // 44: grantd.v1.Write.retire_authority:type_name -> grantd.v1.RetireAuthorityRequest
-	4,  // 45: grantd.v1.Write.renew:type_name -> grantd.v1.RenewRequest
-	39, // 46: grantd.v1.Write.create_group:type_name -> grantd.v1.CreateGroupRequest
-	40, // 47: grantd.v1.Write.delete_group:type_name -> grantd.v1.DeleteGroupRequest
-	41, // 48: grantd.v1.Write.add_group_admin:type_name -> grantd.v1.GroupAdminRequest
-	41, // 49: grantd.v1.Write.remove_group_admin:type_name -> grantd.v1.GroupAdminRequest
-	29, // 50: grantd.v1.Write.add_member:type_name -> grantd.v1.AddMemberRequest
-	28, // 51: grantd.v1.Write.remove_member:type_name -> grantd.v1.RemoveMemberRequest
-	42, // 52: grantd.v1.Write.put_action_set:type_name -> grantd.v1.ActionSetRequest
-	42, // 53: grantd.v1.Write.remove_actions:type_name -> grantd.v1.ActionSetRequest
-	43, // 54: grantd.v1.Write.delete_action_set:type_name -> grantd.v1.DeleteActionSetRequest
-	44, // 55: grantd.v1.Write.set_quota:type_name -> grantd.v1.SetQuotaRequest
-	45, // 56: grantd.v1.Write.update_entitlement:type_name -> grantd.v1.UpdateEntitlementRequest
-	46, // 57: grantd.v1.Write.record_notification:type_name -> grantd.v1.RecordNotificationRequest
-	47, // 58: grantd.v1.Write.put_directory_entry:type_name -> grantd.v1.PutDirectoryEntryRequest
-	48, // 59: grantd.v1.Write.delete_directory_entry:type_name -> grantd.v1.DeleteDirectoryEntryRequest
-	49, // 60: grantd.v1.Write.deprovision:type_name -> grantd.v1.DeprovisionRequest
-	50, // 61: grantd.v1.Write.add_directory_member:type_name -> grantd.v1.DirectoryMemberRequest
-	50, // 62: grantd.v1.Write.remove_directory_member:type_name -> grantd.v1.DirectoryMemberRequest
-	51, // 63: grantd.v1.Write.link_subject:type_name -> grantd.v1.LinkSubjectRequest
-	52, // 64: grantd.v1.Write.unlink_subject:type_name -> grantd.v1.UnlinkSubjectRequest
-	53, // 65: grantd.v1.Write.confirm_person:type_name -> grantd.v1.ConfirmPersonRequest
-	22, // 66: grantd.v1.Write.revoke_token:type_name -> grantd.v1.RevokeTokenRequest
-	23, // 67: grantd.v1.Write.record_authority_scopes:type_name -> grantd.v1.RecordAuthorityScopesRequest
-	5,  // 68: grantd.v1.Write.record_import:type_name -> grantd.v1.RecordImportRequest
-	54, // 69: grantd.v1.Write.put_deny_rule:type_name -> grantd.v1.PutDenyRuleRequest
-	55, // 70: grantd.v1.Write.delete_deny_rule:type_name -> grantd.v1.DeleteDenyRuleRequest
-	56, // 71: grantd.v1.Write.put_condition:type_name -> grantd.v1.PutConditionRequest
-	57, // 72: grantd.v1.Write.delete_condition:type_name -> grantd.v1.DeleteConditionRequest
-	58, // 73: grantd.v1.Write.migrate_delegations:type_name -> grantd.v1.MigrateDelegationsRequest
-	59, // 74: grantd.v1.WriteResult.grant:type_name -> grantd.v1.Grant
-	26, // 75: grantd.v1.WriteResult.time_floor:type_name -> google.protobuf.Timestamp
-	60, // 76: grantd.v1.WriteResult.error:type_name -> grantd.v1.Error
-	61, // 77: grantd.v1.WriteResult.entitlement:type_name -> grantd.v1.Entitlement
-	62, // 78: grantd.v1.WriteResult.request:type_name -> grantd.v1.AccessRequest
-	19, // 79: grantd.v1.WriteResult.removal:type_name -> grantd.v1.Removal
-	63, // 80: grantd.v1.WriteResult.membership:type_name -> grantd.v1.Membership
-	64, // 81: grantd.v1.WriteResult.deny_rule:type_name -> grantd.v1.DenyRule
-	17, // 82: grantd.v1.BatchWriteRequest.writes:type_name -> grantd.v1.Write
-	18, // 83: grantd.v1.BatchWriteResponse.results:type_name -> grantd.v1.WriteResult
-	24, // 84: grantd.v1.RecordAuthorityScopesRequest.scopes:type_name -> grantd.v1.AuthorityScope
-	65, // 85: grantd.v1.declaration:extendee -> google.protobuf.FieldOptions
-	16, // 86: grantd.v1.declaration:type_name -> grantd.v1.WriteDeclaration
-	87, // [87:87] is the sub-list for method output_type
-	87, // [87:87] is the sub-list for method input_type
-	86, // [86:87] is the sub-list for extension type_name
-	85, // [85:86] is the sub-list for extension extendee
-	0,  // [0:85] is the sub-list for field type_name
+	28,  // 0: grantd.v1.GrantRequest.ttl:type_name -> google.protobuf.Duration
+	29,  // 1: grantd.v1.GrantRequest.expires_at:type_name -> google.protobuf.Timestamp
+	29,  // 2: grantd.v1.GrantRequest.not_before:type_name -> google.protobuf.Timestamp
+	30,  // 3: grantd.v1.GrantRequest.import_options:type_name -> grantd.v1.ImportOptions
+	28,  // 4: grantd.v1.DelegateRequest.ttl:type_name -> google.protobuf.Duration
+	29,  // 5: grantd.v1.DelegateRequest.expires_at:type_name -> google.protobuf.Timestamp
+	29,  // 6: grantd.v1.DelegateRequest.not_before:type_name -> google.protobuf.Timestamp
+	28,  // 7: grantd.v1.RenewRequest.ttl:type_name -> google.protobuf.Duration
+	29,  // 8: grantd.v1.RenewRequest.expires_at:type_name -> google.protobuf.Timestamp
+	29,  // 9: grantd.v1.RecordImportRequest.last_expires_at:type_name -> google.protobuf.Timestamp
+	2,   // 10: grantd.v1.RecordImportRequest.revoked_grant:type_name -> grantd.v1.GrantRequest
+	31,  // 11: grantd.v1.RecordImportRequest.removed_member:type_name -> grantd.v1.RemoveMemberRequest
+	32,  // 12: grantd.v1.RecordImportRequest.revoked_membership:type_name -> grantd.v1.AddMemberRequest
+	28,  // 13: grantd.v1.RoleRequest.max_ttl:type_name -> google.protobuf.Duration
+	28,  // 14: grantd.v1.AuditRetention.max_age:type_name -> google.protobuf.Duration
+	28,  // 15: grantd.v1.AuditRetention.security_max_age:type_name -> google.protobuf.Duration
+	10,  // 16: grantd.v1.SetAuditRetentionRequest.retention:type_name -> grantd.v1.AuditRetention
+	33,  // 17: grantd.v1.RetireAuthorityRequest.server_keys:type_name -> grantd.v1.ServerKeyChange
+	29,  // 18: grantd.v1.AcceptTimeRequest.time:type_name -> google.protobuf.Timestamp
+	34,  // 19: grantd.v1.AcceptTimeRequest.witness_interval:type_name -> grantd.v1.Interval
+	34,  // 20: grantd.v1.AcceptTimeRequest.reference_interval:type_name -> grantd.v1.Interval
+	0,   // 21: grantd.v1.WriteDeclaration.class:type_name -> grantd.v1.WriteDeclaration.Class
+	1,   // 22: grantd.v1.WriteDeclaration.audit:type_name -> grantd.v1.WriteDeclaration.Audit
+	2,   // 23: grantd.v1.Write.grant:type_name -> grantd.v1.GrantRequest
+	3,   // 24: grantd.v1.Write.delegate:type_name -> grantd.v1.DelegateRequest
+	6,   // 25: grantd.v1.Write.revoke:type_name -> grantd.v1.RevokeRequest
+	7,   // 26: grantd.v1.Write.revoke_subject:type_name -> grantd.v1.RevokeSubjectRequest
+	8,   // 27: grantd.v1.Write.add_role:type_name -> grantd.v1.RoleRequest
+	8,   // 28: grantd.v1.Write.remove_role:type_name -> grantd.v1.RoleRequest
+	12,  // 29: grantd.v1.Write.revoke_certificate:type_name -> grantd.v1.RevokeCertificateRequest
+	14,  // 30: grantd.v1.Write.accept_grants:type_name -> grantd.v1.AcceptGrantsRequest
+	35,  // 31: grantd.v1.Write.put_node:type_name -> grantd.v1.PutNodeRequest
+	36,  // 32: grantd.v1.Write.remove_node:type_name -> grantd.v1.RemoveNodeRequest
+	37,  // 33: grantd.v1.Write.report_node_keys:type_name -> grantd.v1.ReportNodeKeysRequest
+	9,   // 34: grantd.v1.Write.suspend_subject:type_name -> grantd.v1.SuspensionRequest
+	9,   // 35: grantd.v1.Write.reinstate_subject:type_name -> grantd.v1.SuspensionRequest
+	38,  // 36: grantd.v1.Write.create_entitlement:type_name -> grantd.v1.CreateEntitlementRequest
+	39,  // 37: grantd.v1.Write.revoke_entitlement:type_name -> grantd.v1.RevokeEntitlementRequest
+	40,  // 38: grantd.v1.Write.request_access:type_name -> grantd.v1.RequestAccessRequest
+	41,  // 39: grantd.v1.Write.approve_request:type_name -> grantd.v1.ReviewRequest
+	41,  // 40: grantd.v1.Write.deny_request:type_name -> grantd.v1.ReviewRequest
+	41,  // 41: grantd.v1.Write.cancel_request:type_name -> grantd.v1.ReviewRequest
+	11,  // 42: grantd.v1.Write.set_audit_retention:type_name -> grantd.v1.SetAuditRetentionRequest
+	15,  // 43: grantd.v1.Write.accept_time:type_name -> grantd.v1.AcceptTimeRequest
+	13,  // 44: grantd.v1.Write.retire_authority:type_name -> grantd.v1.RetireAuthorityRequest
+	4,   // 45: grantd.v1.Write.renew:type_name -> grantd.v1.RenewRequest
+	42,  // 46: grantd.v1.Write.create_group:type_name -> grantd.v1.CreateGroupRequest
+	43,  // 47: grantd.v1.Write.delete_group:type_name -> grantd.v1.DeleteGroupRequest
+	44,  // 48: grantd.v1.Write.add_group_admin:type_name -> grantd.v1.GroupAdminRequest
+	44,  // 49: grantd.v1.Write.remove_group_admin:type_name -> grantd.v1.GroupAdminRequest
+	32,  // 50: grantd.v1.Write.add_member:type_name -> grantd.v1.AddMemberRequest
+	31,  // 51: grantd.v1.Write.remove_member:type_name -> grantd.v1.RemoveMemberRequest
+	45,  // 52: grantd.v1.Write.put_action_set:type_name -> grantd.v1.ActionSetRequest
+	45,  // 53: grantd.v1.Write.remove_actions:type_name -> grantd.v1.ActionSetRequest
+	46,  // 54: grantd.v1.Write.delete_action_set:type_name -> grantd.v1.DeleteActionSetRequest
+	47,  // 55: grantd.v1.Write.set_quota:type_name -> grantd.v1.SetQuotaRequest
+	48,  // 56: grantd.v1.Write.update_entitlement:type_name -> grantd.v1.UpdateEntitlementRequest
+	49,  // 57: grantd.v1.Write.record_notification:type_name -> grantd.v1.RecordNotificationRequest
+	50,  // 58: grantd.v1.Write.put_directory_entry:type_name -> grantd.v1.PutDirectoryEntryRequest
+	51,  // 59: grantd.v1.Write.delete_directory_entry:type_name -> grantd.v1.DeleteDirectoryEntryRequest
+	52,  // 60: grantd.v1.Write.deprovision:type_name -> grantd.v1.DeprovisionRequest
+	53,  // 61: grantd.v1.Write.add_directory_member:type_name -> grantd.v1.DirectoryMemberRequest
+	53,  // 62: grantd.v1.Write.remove_directory_member:type_name -> grantd.v1.DirectoryMemberRequest
+	54,  // 63: grantd.v1.Write.link_subject:type_name -> grantd.v1.LinkSubjectRequest
+	55,  // 64: grantd.v1.Write.unlink_subject:type_name -> grantd.v1.UnlinkSubjectRequest
+	56,  // 65: grantd.v1.Write.confirm_person:type_name -> grantd.v1.ConfirmPersonRequest
+	25,  // 66: grantd.v1.Write.revoke_token:type_name -> grantd.v1.RevokeTokenRequest
+	26,  // 67: grantd.v1.Write.record_authority_scopes:type_name -> grantd.v1.RecordAuthorityScopesRequest
+	5,   // 68: grantd.v1.Write.record_import:type_name -> grantd.v1.RecordImportRequest
+	57,  // 69: grantd.v1.Write.put_deny_rule:type_name -> grantd.v1.PutDenyRuleRequest
+	58,  // 70: grantd.v1.Write.delete_deny_rule:type_name -> grantd.v1.DeleteDenyRuleRequest
+	59,  // 71: grantd.v1.Write.put_condition:type_name -> grantd.v1.PutConditionRequest
+	60,  // 72: grantd.v1.Write.delete_condition:type_name -> grantd.v1.DeleteConditionRequest
+	21,  // 73: grantd.v1.Write.atomic_write:type_name -> grantd.v1.AtomicWriteRequest
+	61,  // 74: grantd.v1.Write.migrate_delegations:type_name -> grantd.v1.MigrateDelegationsRequest
+	62,  // 75: grantd.v1.WriteResult.grant:type_name -> grantd.v1.Grant
+	29,  // 76: grantd.v1.WriteResult.time_floor:type_name -> google.protobuf.Timestamp
+	63,  // 77: grantd.v1.WriteResult.error:type_name -> grantd.v1.Error
+	64,  // 78: grantd.v1.WriteResult.entitlement:type_name -> grantd.v1.Entitlement
+	65,  // 79: grantd.v1.WriteResult.request:type_name -> grantd.v1.AccessRequest
+	19,  // 80: grantd.v1.WriteResult.removal:type_name -> grantd.v1.Removal
+	66,  // 81: grantd.v1.WriteResult.membership:type_name -> grantd.v1.Membership
+	67,  // 82: grantd.v1.WriteResult.deny_rule:type_name -> grantd.v1.DenyRule
+	18,  // 83: grantd.v1.WriteResult.results:type_name -> grantd.v1.WriteResult
+	17,  // 84: grantd.v1.BatchWriteRequest.writes:type_name -> grantd.v1.Write
+	23,  // 85: grantd.v1.BatchWriteRequest.preconditions:type_name -> grantd.v1.Precondition
+	22,  // 86: grantd.v1.AtomicWriteRequest.writes:type_name -> grantd.v1.AtomicStep
+	23,  // 87: grantd.v1.AtomicWriteRequest.preconditions:type_name -> grantd.v1.Precondition
+	2,   // 88: grantd.v1.AtomicStep.grant:type_name -> grantd.v1.GrantRequest
+	3,   // 89: grantd.v1.AtomicStep.delegate:type_name -> grantd.v1.DelegateRequest
+	6,   // 90: grantd.v1.AtomicStep.revoke:type_name -> grantd.v1.RevokeRequest
+	42,  // 91: grantd.v1.AtomicStep.create_group:type_name -> grantd.v1.CreateGroupRequest
+	32,  // 92: grantd.v1.AtomicStep.add_member:type_name -> grantd.v1.AddMemberRequest
+	31,  // 93: grantd.v1.AtomicStep.remove_member:type_name -> grantd.v1.RemoveMemberRequest
+	45,  // 94: grantd.v1.AtomicStep.put_action_set:type_name -> grantd.v1.ActionSetRequest
+	57,  // 95: grantd.v1.AtomicStep.put_deny_rule:type_name -> grantd.v1.PutDenyRuleRequest
+	58,  // 96: grantd.v1.AtomicStep.delete_deny_rule:type_name -> grantd.v1.DeleteDenyRuleRequest
+	59,  // 97: grantd.v1.AtomicStep.put_condition:type_name -> grantd.v1.PutConditionRequest
+	60,  // 98: grantd.v1.AtomicStep.delete_condition:type_name -> grantd.v1.DeleteConditionRequest
+	18,  // 99: grantd.v1.BatchWriteResponse.results:type_name -> grantd.v1.WriteResult
+	27,  // 100: grantd.v1.RecordAuthorityScopesRequest.scopes:type_name -> grantd.v1.AuthorityScope
+	68,  // 101: grantd.v1.declaration:extendee -> google.protobuf.FieldOptions
+	16,  // 102: grantd.v1.declaration:type_name -> grantd.v1.WriteDeclaration
+	103, // [103:103] is the sub-list for method output_type
+	103, // [103:103] is the sub-list for method input_type
+	102, // [102:103] is the sub-list for extension type_name
+	101, // [101:102] is the sub-list for extension extendee
+	0,   // [0:101] is the sub-list for field type_name
 }
 
 func init() { file_grantd_v1_write_proto_init() }
@@ -3260,7 +3721,21 @@ func file_grantd_v1_write_proto_init() {
 		(*Write_DeleteDenyRule)(nil),
 		(*Write_PutCondition)(nil),
 		(*Write_DeleteCondition)(nil),
+		(*Write_AtomicWrite)(nil),
 		(*Write_MigrateDelegations)(nil),
+	}
+	file_grantd_v1_write_proto_msgTypes[20].OneofWrappers = []any{
+		(*AtomicStep_Grant)(nil),
+		(*AtomicStep_Delegate)(nil),
+		(*AtomicStep_Revoke)(nil),
+		(*AtomicStep_CreateGroup)(nil),
+		(*AtomicStep_AddMember)(nil),
+		(*AtomicStep_RemoveMember)(nil),
+		(*AtomicStep_PutActionSet)(nil),
+		(*AtomicStep_PutDenyRule)(nil),
+		(*AtomicStep_DeleteDenyRule)(nil),
+		(*AtomicStep_PutCondition)(nil),
+		(*AtomicStep_DeleteCondition)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -3268,7 +3743,7 @@ func file_grantd_v1_write_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_grantd_v1_write_proto_rawDesc), len(file_grantd_v1_write_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   23,
+			NumMessages:   26,
 			NumExtensions: 1,
 			NumServices:   0,
 		},

@@ -27,12 +27,13 @@ func newBatchCommand() *cobra.Command {
 
 Each line is one element of "writes" in /v1/batch-write; operation_id is optional.
 Times may be spelled as for "grantd import".
-Nothing is sent unless every line parses. Each write succeeds or fails by itself.
+Nothing is sent unless every line parses. Without --atomic, each write succeeds or fails by itself.
 The exit code is 0 if all succeed, 1 if any fails or removes an unknown subject, and 2 for any other error.`,
 		Example: `  echo '{"grant": {"subject": "user:alice", "actions": ["read"], "resource": "a/b", "ttl": "900s"}}' | grantd batch`,
 		Args:    cobra.MaximumNArgs(1),
 	}
 	addUnknownSubjectFlag(command)
+	batch := addAtomicFlags(command)
 	timeFormat := addTimeFormatFlags(command.Flags())
 	return newClientCommand(command, func(ctx context.Context, s *session) error {
 		format := &importer.Format{}
@@ -52,7 +53,11 @@ The exit code is 0 if all succeed, 1 if any fails or removes an unknown subject,
 		if err != nil {
 			return err
 		}
-		response, hasFailure := runWrites(ctx, s.client, writes)
+		batch.Writes = writes
+		response, hasFailure, err := runBatch(ctx, s.client, batch, lineNumbers)
+		if err != nil {
+			return err
+		}
 		err = s.printResult(response, func(t *table) {
 			t.addRow("LINE", "OPERATION ID", "INDEX", "GRANT ID", "ERROR", "REMOVAL")
 			for i, result := range response.GetResults() {

@@ -54,6 +54,9 @@ func newEntitlementCreateCommand() *cobra.Command {
 	})
 }
 
+// noRequirement is the value of a flag that removes a requirement.
+const noRequirement = "none"
+
 // entitlementSettings has the flags of create and update that need a conversion.
 type entitlementSettings struct {
 	maxTTL, approvalTimeout durationValue
@@ -74,14 +77,16 @@ func addEntitlementSettingFlags(command *cobra.Command, definition *pb.Entitleme
 	flags.BoolVar(&definition.BreakGlass, "break-glass", false, "grant requests at once, and flag them in the audit log")
 	flags.Var(&settings.maxTTL, "max-ttl", "the longest lifetime of a grant; 15m for a new entitlement")
 	flags.Var(&settings.approvalTimeout, "approval-timeout", "how long a request waits for approvals; 1h for a new entitlement")
-	flags.Func("max-sign-in-age", "a request needs a sign-in within this `duration`; empty for none", func(text string) (err error) {
-		if settings.maxSignInAge = new(time.Duration); text != "" {
+	flags.Func("max-sign-in-age", "a request needs a sign-in within this `duration`, or none", func(text string) (err error) {
+		if settings.maxSignInAge = new(time.Duration); text != noRequirement {
 			*settings.maxSignInAge, err = duration.Parse(text)
 		}
 		return err
 	})
-	flags.Func("ticket-pattern", "a justification must contain a match of this `regexp`; empty for none", func(text string) error {
-		settings.ticketPattern = &text
+	flags.Func("ticket-pattern", "a justification must contain a match of this `regexp`, or none", func(text string) error {
+		if settings.ticketPattern = new(""); text != noRequirement {
+			settings.ticketPattern = &text
+		}
 		return nil
 	})
 	flags.StringVar(&definition.Description, "description", "", "`text` that requesters see")

@@ -183,6 +183,7 @@ func newResult(e *execution.Context, write *pb.Write, outcome *wire.StoredOutcom
 		Removal:     outcome.Result.GetRemoval(),
 		Membership:  outcome.Result.GetMembership(),
 		DenyRule:    outcome.Result.GetDenyRule(),
+		Results:     outcome.Result.GetResults(),
 	}
 	op := newOperation(write)
 	if described, isDescriber := op.(execution.ResultDescriber); isDescriber {

@@ -117,6 +117,7 @@ func (s *expensiveState) listBoundedWrites() []boundedWrite {
 		{"admin", `delete_deny_rule {name: "x"}`, 1, byExpandedSets, statetest.Succeeded},
 		{"admin", `put_condition {name: "x" expression: "true"}`, 1, constantWork, statetest.Succeeded},
 		{"admin", `delete_condition {name: "x"}`, 1, constantWork, statetest.Succeeded},
+		{"admin", `atomic_write {writes {put_action_set {name: "set3" actions: "read"}}}`, 1, byExpandedSets, statetest.Succeeded},
 		{"admin", `migrate_delegations {delegations {grant_id: "TREE_GRANT" ALL_SETS}}`, 1, byDecodedSets, statetest.Succeeded},
 		{"scim", fmt.Sprintf("remove_directory_member "+statetest.MemberIDsFormat, 0, "u"), 1, constantWork, statetest.Succeeded},
 		{"scim", fmt.Sprintf("add_directory_member "+statetest.MemberIDsFormat, 0, "u"), 1, constantWork, statetest.Succeeded},

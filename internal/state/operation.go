@@ -126,6 +126,8 @@ func newOperation(write *pb.Write) execution.Operation {
 		return conditions.NewPutCondition(request.PutCondition)
 	case *pb.Write_DeleteCondition:
 		return conditions.NewDeleteCondition(request.DeleteCondition)
+	case *pb.Write_AtomicWrite:
+		return atomicOperation{request.AtomicWrite}
 	case *pb.Write_DeleteActionSet:
 		return actionsets.NewDeleteActionSet(request.DeleteActionSet)
 	default:
@@ -177,10 +179,14 @@ func validateOperation(op execution.Operation) (keyspace.OperationID, *apierror.
 	if failure != nil {
 		return id, failure
 	}
+	return id, validateRequest(op)
+}
+
+func validateRequest(op execution.Operation) *apierror.Error {
 	if reasoned, hasReason := op.(interface{ GetReason() string }); hasReason {
 		if failure := model.ValidateText("reason", reasoned.GetReason(), validation.MaxReasonBytes); failure != nil {
-			return id, failure
+			return failure
 		}
 	}
-	return id, op.ValidateRequest()
+	return op.ValidateRequest()
 }

@@ -2,6 +2,7 @@ package state
 
 import (
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/model/writekind"
 	"polaris.example/grantd/internal/state/removals"
 )
 
@@ -14,6 +15,9 @@ func (m *Machine) ReportRemovals(writes []*pb.Write, results []*pb.WriteResult) 
 	var reporter *removals.Reporter
 	for index, write := range writes {
 		result := results[index]
+		if steps := result.GetResults(); len(steps) > 0 {
+			m.ReportRemovals(writekind.ListAtomicWrites(write.GetAtomicWrite()), steps)
+		}
 		describer, isRemoval := newOperation(write).(removals.Describer)
 		if result.GetError() != nil || !isRemoval {
 			continue

@@ -14,6 +14,8 @@ const (
 	// EstimateSteps abandons a search after maxTriedStepCount, and then assumes abandonedStepCount.
 	maxTriedStepCount  = 4 * index.StepsPerSlice
 	abandonedStepCount = 10_000
+	// atomicStepCount is about the work of one step of an atomic write, whose number of steps its caller chooses.
+	atomicStepCount = 100
 )
 
 // EstimateSteps predicts the part of a write's work that a caller can raise at will, by trying its search
@@ -25,6 +27,11 @@ func (m *Machine) EstimateSteps(key CostKey, write *pb.Write) int {
 	estimator := index.Estimator{Index: m.index, Horizon: m.GetSummary().GetHorizon(), MaxStepCount: maxTriedStepCount}
 	var searchStepCount, expandedSetCount int
 	switch request := write.GetOperation().(type) {
+	case *pb.Write_AtomicWrite:
+		for _, step := range writekind.ListAtomicWrites(request.AtomicWrite) {
+			searchStepCount += atomicStepCount + m.EstimateSteps(key, step)
+		}
+		return 2 * searchStepCount // The steps run twice.
 	case *pb.Write_Delegate:
 		if !key.IsRepeat {
 			parentID, _ := model.ParseID(request.Delegate.GetParentGrantId())

@@ -17,27 +17,36 @@ import (
 var groupMembers = []string{deployment.DefaultAdmin, "user:member-0", "user:member-1"}
 
 // startGroupLoad adds changes of memberships, action sets and grants to groups, and checks through them at each of nodes.
-func (l *load) startGroupLoad(ctx context.Context, nodes []string, isQuorum bool) {
-	l.workers.Go(func() { l.writeGroups(ctx) })
+func (l *load) startGroupLoad(ctx context.Context, nodes []string, options scenarioOptions) {
+	l.workers.Go(func() { l.writeGroups(ctx, options.hasPolicy) })
 	for number, node := range nodes {
 		l.workers.Go(func() {
 			random := rand.New(rand.NewPCG(uint64(number), 1))
 			for wait.Sleep(ctx, probeInterval) == nil {
 				query := groupload.DrawQuery(random, groupMembers)
-				l.sendGroupCheck(ctx, node, client.Query{Subject: query.Subject, Action: query.Action, Resource: query.Resource, Quorum: isQuorum})
+				if options.hasPolicy {
+					query.Context = groupload.DrawContext(random)
+				}
+				l.sendGroupCheck(ctx, node, client.Query{
+					Subject: query.Subject, Action: query.Action, Resource: query.Resource, Context: query.Context, Quorum: options.quorumOnly,
+				})
 			}
 		})
 	}
 }
 
 // writeGroups retries each write until its outcome is known. Many are refused, such as cycles and late renewals.
-func (l *load) writeGroups(ctx context.Context) {
+func (l *load) writeGroups(ctx context.Context, hasPolicy bool) {
 	random := rand.New(rand.NewPCG(0, 2))
-	generator := groupload.NewGenerator(random, groupMembers, groupMembers[:1])
+	generator := groupload.PolicyGenerator{Generator: groupload.NewGenerator(random, groupMembers, groupMembers[:1])}
+	drawStep := generator.Generator.DrawStep
+	if hasPolicy {
+		drawStep = generator.DrawStep
+	}
 	var write *pb.Write
 	for wait.Sleep(ctx, probeInterval) == nil {
 		if write == nil {
-			write = generator.DrawStep().Write
+			write = drawStep().Write
 			_, operationID := writekind.GetRequest(write)
 			*operationID = client.NewOperationID()
 		}

@@ -96,7 +96,7 @@ func startLoad(t *testing.T, cluster *devcluster.Cluster, r *recorder, options s
 			l.startProbe(node, path)
 		}
 	}
-	l.startGroupLoad(ctx, cluster.ListNodeNames(), options.quorumOnly)
+	l.startGroupLoad(ctx, cluster.ListNodeNames(), options)
 	return l
 }
 

@@ -16,6 +16,7 @@ import (
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/client"
 	"polaris.example/grantd/internal/dev/devcluster"
+	"polaris.example/grantd/internal/dev/groupload"
 	"polaris.example/grantd/internal/dev/history"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/ops/deployment"
@@ -139,6 +140,7 @@ func (r *recorder) recordCheck(
 	defer cancel()
 	check := history.Check{
 		Call: history.Call{Start: r.getTime(), Node: label}, Subject: query.Subject, Action: query.Action, Resource: query.Resource,
+		Level: groupload.GetLevel(query.Context),
 	}
 	decision, err := decideCheck(ctx)
 	check.End = r.getTime()

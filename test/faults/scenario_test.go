@@ -29,6 +29,8 @@ type scenarioOptions struct {
 	quorumOnly bool
 	// writeRate is the load's writes a second. The default is 40.
 	writeRate float64
+	// hasPolicy adds deny rules, conditions and atomic writes to the load on groups.
+	hasPolicy bool
 }
 
 // scenario is one cluster under load. Its methods fail the test.

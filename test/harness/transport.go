@@ -5,6 +5,8 @@ import (
 	"crypto/tls"
 	"fmt"
 	"net/http"
+	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -81,7 +83,12 @@ func newSDKTransport(t testing.TB, cluster *devcluster.Cluster, nodeName string,
 
 func newCLITransport(t testing.TB, cluster *devcluster.Cluster, node devcluster.Node, identity devcluster.Credentials) apiclient.Transport {
 	return func(_ context.Context, method string, request, response proto.Message) error {
-		arguments, _ := apiclient.FormatCommand(method, request)
+		arguments, input := apiclient.FormatCommand(method, request)
+		if input != "" {
+			path := t.TempDir() + "/input"
+			RequireNoError(t, os.WriteFile(path, []byte(input), 0o600))
+			arguments = append(arguments, path)
+		}
 		result := RunCommand(t, append(arguments,
 			"--json", "--directory", cluster.Directory, "--node", node.Name, "--timeout", attemptTimeout.String(),
 			"--cert-file", identity.CertFile, "--key-file", identity.KeyFile)...)
@@ -97,6 +104,10 @@ func newCLITransport(t testing.TB, cluster *devcluster.Cluster, node devcluster.
 		}
 		expectedExitCode := 0
 		if decision, isCheck := response.(*pb.CheckResponse); isCheck && !decision.GetAllowed() {
+			expectedExitCode = 1
+		}
+		batch, _ := response.(*pb.BatchWriteResponse)
+		if slices.ContainsFunc(batch.GetResults(), func(item *pb.WriteResult) bool { return item.Error != nil }) {
 			expectedExitCode = 1
 		}
 		if result.ExitCode != expectedExitCode {

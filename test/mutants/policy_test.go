@@ -5,6 +5,14 @@ package mutants
 // policyMutants break deny rules and conditions.
 var policyMutants = []mutant{
 	{
+		name: "an atomic write applies the steps before a refused one",
+		edits: []edit{
+			{"state/execution/atomic.go", "= t, TrialPass, nil, nil", "= t, TrialPass, nil, nil\ndefer func() { if refusal != nil { _ = runSteps(e) } }()"},
+		},
+		hasPolicy:       true,
+		expectedFailure: "wrong (allow|refusal)",
+	},
+	{
 		name: "a check does not wait for the change of a condition",
 		edits: []edit{
 			{"state/index/condition_decide.go", "return version, version.index", "return version, 0"},

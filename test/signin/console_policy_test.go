@@ -39,8 +39,8 @@ func TestEditOfAnEntitlementKeepsItsRequirements(t *testing.T) {
 	s, name := startAdminSession(t)
 	s.runAsAdmin(t, "entitlement", "create", name, "read", name, "--requester", s.subject, "--approvals", "0",
 		"--max-sign-in-age", "10m", "--ticket-pattern", "INC-[0-9]")
-	s.openForm("entitlements/edit?entitlement="+name).setValues("description", "edited").submitForm(name)
+	s.openForm("entitlements/edit?entitlement="+name).setValues("description", "edited").submitForm("Entitlement updated")
 	s.openForm("request?entitlement="+name).setValues("justification", "x").submitForm("name a ticket", "edited", "Sign in again")
-	s.runAsAdmin(t, "entitlement", "update", name, "--max-sign-in-age", "")
+	s.runAsAdmin(t, "entitlement", "update", name, "--max-sign-in-age", "none")
 	requireText(t, s.runAs(s.subject, "request", name, "--justification", "INC-1"), "ACTIVE")
 }

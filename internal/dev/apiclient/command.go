@@ -23,6 +23,9 @@ func FormatCommand(method string, request proto.Message) (arguments []string, in
 		for _, write := range batch.GetWrites() {
 			lines.WriteString(protojson.MarshalOptions{}.Format(write) + "\n")
 		}
+		if batch.GetAtomic() {
+			return []string{"batch", "--atomic"}, lines.String()
+		}
 		return []string{"batch"}, lines.String()
 	}
 	arguments = formatArguments(strings.ToLower(path.Base(method)), request)

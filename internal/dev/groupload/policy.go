@@ -7,6 +7,7 @@ import (
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/dev/history"
 	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/model/writekind"
 )
 
 var (
@@ -30,7 +31,7 @@ func GetLevel(checkContext model.Context) int64 {
 	return int64(level)
 }
 
-// PolicyGenerator adds deny rules, conditions and grants to everyone to the steps of a Generator.
+// PolicyGenerator adds deny rules, conditions, grants to everyone and atomic writes to the steps of a Generator.
 type PolicyGenerator struct {
 	*Generator
 	// floor is the cluster's time in the latest result.
@@ -41,10 +42,28 @@ type PolicyGenerator struct {
 func (g *PolicyGenerator) ObserveResult(write *pb.Write, result *pb.WriteResult) {
 	g.floor = max(g.floor, model.TimeFromProto(result.GetTimeFloor()))
 	g.Generator.ObserveResult(write, result)
+	for index, step := range writekind.ListAtomicWrites(write.GetAtomicWrite()) {
+		g.Generator.ObserveResult(step, result.Results[index])
+	}
 }
 
 // DrawStep returns the next step.
 func (g *PolicyGenerator) DrawStep() Step {
+	step := g.drawSingleStep()
+	if g.random.IntN(5) > 0 {
+		return step
+	}
+	batch := &pb.BatchWriteRequest{Atomic: true, Writes: []*pb.Write{step.Write}}
+	for range 1 + g.random.IntN(3) {
+		batch.Writes = append(batch.Writes, g.drawSingleStep().Write)
+		if write, failure := writekind.NewAtomicWrite(batch); failure == nil {
+			step.Write = write
+		}
+	}
+	return step
+}
+
+func (g *PolicyGenerator) drawSingleStep() Step {
 	step := g.Generator.DrawStep()
 	switch kind := g.random.IntN(100); {
 	case kind < 12:

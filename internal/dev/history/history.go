@@ -118,6 +118,10 @@ func (h *History) RecordWrite(write Write) {
 	case write.Result == nil:
 		write.Result = &pb.WriteResult{Error: apierror.New(apierror.OutcomeUnknown, "no response").ToProto()}
 	}
+	if write.Request.GetAtomicWrite() != nil {
+		h.recordAtomicSteps(write)
+		return
+	}
 	h.writes.appendRecord(func(buffer []byte) []byte { return appendWrite(buffer, &write) })
 }
 

@@ -136,7 +136,7 @@ func (cl *clients) sendCheck(m *machine, query model.Query, mode checkMode, done
 				batch.Stamp, stamp = p.node.ObserveCaller(&p.streams[stream], stamp), 0
 			}
 			tryChecks := p.node.TryChecks
-			if batch.Wait.NeedsReplica() {
+			if batch.Wait.NeedsReplica() || isInCheckProcess && batch.Wait.IsExpensive() {
 				tryChecks = p.tryForwardedChecks
 			} else if isInCheckProcess {
 				tryChecks = p.tryInCheckProcess
@@ -185,6 +185,7 @@ func (cl *clients) attemptCheck(p *process, batch *protocol.CheckBatch, tryCheck
 	c := cl.cluster
 	if batch.Wait.IsExpensive() {
 		batch.Yield = func() bool { return true }
+		defer func() { batch.Yield = nil }() // As in the server, the next attempt can be one of the check process.
 	}
 	if !cl.pausing && cl.pauseRate > 0 && c.drawChance(cl.pauseRate) {
 		p.onClockRead = cl.newPausingHook(p)

@@ -21,7 +21,7 @@ func TestPolicyUnderFaults(t *testing.T) {
 	totals := runSeeds(t, 1, 3)
 	for _, name := range []string{
 		"check: ALLOWED", "check: DENIED_BY_RULE", "check: CONDITION_FAILED", "check: CONTEXT_MISSING",
-		"write: put_deny_rule", "write: delete_deny_rule", "write: put_condition", "write: delete_condition",
+		"write: put_deny_rule", "write: delete_deny_rule", "write: put_condition", "write: delete_condition", "write: atomic_write",
 	} {
 		if totals["group "+name] == 0 {
 			t.Errorf("no seed reached %q", "group "+name)

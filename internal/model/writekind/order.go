@@ -52,6 +52,16 @@ func listTargets(write *pb.Write) []target {
 		return []target{{"deny rule", r.Name}}
 	case *pb.DeleteDenyRuleRequest:
 		return []target{{"deny rule", r.Name}}
+	case *pb.PutConditionRequest:
+		return []target{{"condition", r.Name}}
+	case *pb.DeleteConditionRequest:
+		return []target{{"condition", r.Name}}
+	case *pb.AtomicWriteRequest:
+		var targets []target
+		for _, step := range ListAtomicWrites(r) {
+			targets = append(targets, listTargets(step)...)
+		}
+		return targets
 	case *pb.CreateEntitlementRequest:
 		return []target{{"entitlement", r.Entitlement.GetName()}}
 	case *pb.RevokeEntitlementRequest:

@@ -31,6 +31,7 @@ var reasonsByUnreplayedKind = map[string]string{
 	"add_directory_member":    "only adds",
 	"accept_grants":           "only adds",
 	"delete_deny_rule":        "only adds",
+	"atomic_write":            "each of its writes has an event of its own",
 	"accept_time":             "a replica refuses the step again",
 	"record_authority_scopes": "each voter records its present file again",
 	"report_node_keys":        "each node reports its present files again",

@@ -38,6 +38,9 @@ var errQueryTimeout = apierror.New(apierror.Overloaded, "other reads delayed thi
 var errNoInterval = apierror.New(apierror.ClockEvidenceMissing, "the replica had no decision interval")
 
 func (s *service) BatchWrite(ctx context.Context, request *pb.BatchWriteRequest) (*pb.BatchWriteResponse, error) {
+	if writekind.IsAtomicBatch(request) {
+		return s.runAtomicBatch(ctx, request)
+	}
 	results, err := s.runWrites(ctx, authn.GetCaller(ctx), request.GetWrites())
 	if err != nil {
 		return nil, err

@@ -21,6 +21,8 @@ type Context struct {
 	Caller       *wire.Caller
 	// ProposalFormat is the latest format of the replica that validated the write.
 	ProposalFormat migration.Format
+	// AtomicPass is NoAtomicPass outside an atomic write.
+	AtomicPass AtomicPass
 	// position counts the entry's writes, and their additional records, from 1. Position 0 stands for the entry itself.
 	position int
 	// expansionStepCount is the entry's use of MaxExpansionStepCount.

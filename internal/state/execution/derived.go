@@ -23,7 +23,8 @@ func (e *Context) CheckExpansionBudget() *apierror.Error {
 		return nil
 	}
 	if e.Write.GetPutDirectoryEntry() == nil && e.Write.GetAddDirectoryMember() == nil && e.Write.GetReinstateSubject() == nil &&
-		e.Write.GetConfirmPerson() == nil && (e.Write.GetUpdateEntitlement() == nil || !e.HasRule(migration.EntitlementUpdatesUseBudget)) {
+		e.Write.GetConfirmPerson() == nil && e.Write.GetAtomicWrite() == nil &&
+		(e.Write.GetUpdateEntitlement() == nil || !e.HasRule(migration.EntitlementUpdatesUseBudget)) {
 		return nil
 	}
 	return apierror.New(apierror.Overloaded, "the log entry has reached its limit of derived writes; retry with the same operation_id")

@@ -34,7 +34,7 @@ func (e *Context) CheckActionsAreNoSets(field string, actions []string) *apierro
 		return nil
 	}
 	for _, action := range actions {
-		if !e.Graph.MayBeActionSet(action, e.Summary.GetHorizon()) {
+		if e.AtomicPass != TrialPass && !e.Graph.MayBeActionSet(action, e.Summary.GetHorizon()) {
 			continue
 		}
 		if set := e.ActionSets.GetSet(action); set.ChangedIndex != 0 && !set.Deleted && !entity.ContainsSorted(set.Actions, action) {

@@ -46,6 +46,11 @@ func NewIndex(target *index.Index, log *Log) *Index {
 	return x
 }
 
+// NewTrial returns an Index that reads x, and whose writes have no effect.
+func (x *Index) NewTrial() *Index {
+	return &Index{unrecorded: x.unrecorded, Recorder: Recorder{sink: &changeList{}}}
+}
+
 // FinishEntry appends the writes since the last call to the log, as those of the entry at cursor.
 func (x *Index) FinishEntry(cursor Cursor) {
 	x.log.AppendEntry(Entry{Cursor: cursor, Changes: slices.Clone(x.pending)})

@@ -41,6 +41,8 @@ type View struct {
 	purged  *purgedGrants
 	// uncommitted holds the values that the current Transaction has put or read, or deletedValue. Scans do not see them.
 	uncommitted map[string][]byte
+	// outerUncommitted is, in a trial, the uncommitted of its transaction.
+	outerUncommitted map[string][]byte
 	// observeRead, unless nil, gets the result of each Get of reader.
 	observeRead func(key, value []byte, found bool)
 	err         error
@@ -81,6 +83,9 @@ func (v *View) SetError(err error) {
 // getValue decodes the value of key into target and reports whether there is one.
 func (v *View) getValue(key []byte, target Message) bool {
 	value, found := v.uncommitted[string(key)]
+	if !found && v.outerUncommitted != nil {
+		value, found = v.outerUncommitted[string(key)]
+	}
 	switch {
 	case !found:
 		var err error

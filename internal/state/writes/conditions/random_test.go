@@ -14,6 +14,7 @@ import (
 	"polaris.example/grantd/internal/dev/groupload"
 	"polaris.example/grantd/internal/dev/history"
 	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/model/writekind"
 	"polaris.example/grantd/internal/state"
 	"polaris.example/grantd/internal/state/statetest"
@@ -77,6 +78,9 @@ func (r policyRun) applyStep(step groupload.Step) *pb.WriteResult {
 	*operationID = r.NewID()
 	caller := cmp.Or(step.Caller, "admin")
 	result := r.ApplyWrites(caller, step.Write)[0]
+	if result.Error.GetReason() == apierror.Internal {
+		r.Fatalf("{%v} failed with %v", step.Write, result.Error)
+	}
 	r.recorded.RecordWrite(history.Write{Call: r.getCall(), Caller: caller, Request: step.Write, Result: result})
 	r.agent.ApplyNewEntries()
 	r.Now++

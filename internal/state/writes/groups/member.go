@@ -99,6 +99,9 @@ func CheckMember(e *execution.Context, request *pb.AddMemberRequest) *apierror.E
 	case e.Summary.Access.IsSuspendedInAnyCase(member):
 		return apierror.NewForField(apierror.FailedPrecondition, "subject",
 			"%s is suspended and cannot join a group", entity.QuoteGrantee(member))
+	case e.AtomicPass == execution.FinalPass:
+		// The trial has judged the graph before the atomic write, which nests at most one group.
+		return nil
 	case len(e.Graph.ListMemberships(member, request.Group, horizon)) >= maxParallelMembershipCount:
 		return apierror.NewForField(apierror.LimitExceeded, validation.GroupField,
 			"%s already has the limit of %d memberships of group %s; renew one", entity.QuoteGrantee(member), maxParallelMembershipCount,

@@ -1,0 +1,75 @@
+package writekind
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/model/apierror"
+)
+
+// ListAtomicWrites returns each step of request as a Write that shares the step's request. An empty step gives an empty Write.
+func ListAtomicWrites(request *pb.AtomicWriteRequest) []*pb.Write {
+	writes := make([]*pb.Write, len(request.GetWrites()))
+	for index, step := range request.GetWrites() {
+		writes[index] = &pb.Write{}
+		copyOperation(writes[index], step)
+	}
+	return writes
+}
+
+// copyOperation sets in target the field with the number of the operation of source, and reports whether there is one.
+func copyOperation(target, source proto.Message) (isCopied bool) {
+	source.ProtoReflect().Range(func(sourceField protoreflect.FieldDescriptor, value protoreflect.Value) bool {
+		if field := target.ProtoReflect().Descriptor().Fields().ByNumber(sourceField.Number()); field != nil && value.Message().IsValid() {
+			target.ProtoReflect().Set(field, value)
+			isCopied = true
+		}
+		return false
+	})
+	return isCopied
+}
+
+// IsAtomicBatch reports whether batch must pass through NewAtomicWrite.
+func IsAtomicBatch(batch *pb.BatchWriteRequest) bool {
+	return batch.GetAtomic() || len(batch.GetPreconditions()) > 0
+}
+
+// NewAtomicWrite returns the one write that runs batch. It has the operation ID of the batch's first write.
+func NewAtomicWrite(batch *pb.BatchWriteRequest) (*pb.Write, *apierror.Error) {
+	if !batch.GetAtomic() {
+		return nil, apierror.NewInvalid("preconditions", "requires atomic")
+	}
+	if len(batch.GetWrites()) == 0 {
+		return nil, apierror.NewInvalid("writes", "must contain at least one write")
+	}
+	request := &pb.AtomicWriteRequest{Preconditions: batch.GetPreconditions()}
+	for index, original := range batch.GetWrites() {
+		write, step := proto.CloneOf(original), &pb.AtomicStep{}
+		if !copyOperation(step, write) {
+			var names []string
+			for fields := step.ProtoReflect().Descriptor().Fields(); len(names) < fields.Len(); {
+				names = append(names, fields.Get(len(names)).TextName())
+			}
+			return nil, apierror.NewInvalid(fmt.Sprintf("writes[%d]", index), "an atomic batch accepts only %s", strings.Join(names, ", "))
+		}
+		_, operationID := GetRequest(write)
+		if index == 0 {
+			request.OperationId = *operationID
+		}
+		*operationID, request.Writes = "", append(request.Writes, step)
+	}
+	return &pb.Write{Operation: &pb.Write_AtomicWrite{AtomicWrite: request}}, nil
+}
+
+// NewAtomicResponse returns the response to batch, given the result of its NewAtomicWrite.
+func NewAtomicResponse(batch *pb.BatchWriteRequest, result *pb.WriteResult) *pb.BatchWriteResponse {
+	if result.GetError() != nil {
+		return &pb.BatchWriteResponse{Results: slices.Repeat([]*pb.WriteResult{result}, len(batch.GetWrites()))}
+	}
+	return &pb.BatchWriteResponse{Results: result.GetResults()}
+}
