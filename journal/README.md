@@ -19,6 +19,7 @@ The [glossary](../docs/glossary.md) defines the terms. An entry's figures, names
 |  | [quorum-rounds](decisions/quorum-rounds.md) | How can two cores afford a quorum round for every check? |
 |  | [protocol-cpu](measurements/protocol-cpu.md) | What do the log and the leases cost a replica that answers no check? |
 |  | [halving-cpu](measurements/halving-cpu.md) | Where does the CPU time of a check go, and why did ten attempts not halve it? |
+|  | [write-path](decisions/write-path.md) | What does a write cost, and what limits the rate of writes? |
 |  | [bulk-pacing](decisions/bulk-pacing.md) | How fast may writes enter the log before a lease is lost or a revoke is late? |
 |  | [lagging-replica](decisions/lagging-replica.md) | When should a slow replica refuse checks? |
 |  | [partial-partitions](decisions/partial-partitions.md) | Which voter must lead when only some links are broken? |
