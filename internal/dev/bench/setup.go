@@ -141,7 +141,11 @@ func runOnNewCluster(ctx context.Context, setup Setup, options Options) (result 
 	if err := options.Cores.Proxy.PinProcess(); err != nil {
 		return nil, err
 	}
-	cluster, err := devcluster.Up(ctx, setup.getClusterOptions())
+	clusterOptions := setup.getClusterOptions()
+	// Like a client, a node needs a proxy to reach its own site only if that must delay or block the link.
+	clusterOptions.HasDirectSiteLinks = clusterOptions.ZoneRoundTrip == 0 && len(options.Workload.FaultNames) == 0 &&
+		isRunningExecutable(setup.Executable)
+	cluster, err := devcluster.Up(ctx, clusterOptions)
 	if err != nil {
 		return nil, err
 	}

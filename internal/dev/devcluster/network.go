@@ -25,6 +25,8 @@ type network struct {
 	// proxies also includes those for clients at other sites, which no partition blocks.
 	proxies []*delayproxy.Proxy
 	ports   *portAllocator
+	// hasDirectSiteLinks is true if proxiesByLink lacks the pairs within a site.
+	hasDirectSiteLinks bool
 }
 
 func startNetwork(options Options) (*network, error) {
@@ -33,6 +35,7 @@ func startNetwork(options Options) (*network, error) {
 		return nil, err
 	}
 	n := &network{endpointsByNode: map[string]Node{}, proxiesByLink: map[link]*delayproxy.Proxy{}, ports: ports}
+	n.hasDirectSiteLinks = options.HasDirectSiteLinks
 	for _, node := range options.ListNodes() {
 		err = errors.Join(err, n.addNode(node.Name, node.Site))
 	}
@@ -64,7 +67,7 @@ func (n *network) addNode(name, site string) error {
 
 func (n *network) startPeerProxies(target deployment.NodeSpec, options Options) error {
 	for _, source := range n.nodes {
-		if source.Name == target.Name {
+		if source.Name == target.Name || source.Site == target.Site && options.HasDirectSiteLinks {
 			continue
 		}
 		roundTrip := options.GetRoundTrip(source.Site, target.Site)

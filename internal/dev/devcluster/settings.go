@@ -59,6 +59,9 @@ type Options struct {
 
 	// ZoneRoundTrip is added between two nodes of one site, because each node has a zone of its own. Clients do not get it.
 	ZoneRoundTrip time.Duration `json:"zone_round_trip_nanos,omitempty"`
+	// HasDirectSiteLinks connects the nodes of a site without a proxy, which adds two
+	// hops to each confirmation. It excludes a ZoneRoundTrip, and partitions.
+	HasDirectSiteLinks bool `json:"direct_site_links,omitempty"`
 	// RoundTrips holds the round trips a-b, b-c and a-c. Zero adds no delay.
 	RoundTrips    [3]time.Duration `json:"round_trip_nanos"`
 	MayFreeze     bool             `json:"may_freeze"`

@@ -204,6 +204,9 @@ func (s *supervisor) partitionGroups(from, to []string, isOneWay bool) error {
 	if len(from) == 0 || len(to) == 0 {
 		return fmt.Errorf("the groups are %v and %v, expected at least one node in each", from, to)
 	}
+	if s.network.hasDirectSiteLinks {
+		return errors.New(`the benchmark started this cluster without proxies within its sites; restart it with "dev down" and "dev up"`)
+	}
 	names := s.listMachineNames()
 	for _, name := range slices.Concat(from, to) {
 		if !slices.Contains(names, name) {
