@@ -158,7 +158,12 @@ func (t *sessionTable) takeRequest(now time.Duration) *pb.SessionStreamRequest {
 		if len(request.Registrations) == model.MaxSessionRegistrationCount || byteCount > model.MaxSessionRequestBytes/2 {
 			break
 		}
-		check := &pb.CheckRequest{Subject: s.query.Subject, Action: s.query.Action, Resource: s.query.Resource, Context: s.query.Context.ToProto()}
+		check := &pb.CheckRequest{
+			Subject:  s.query.Subject,
+			Action:   s.query.Action,
+			Resource: s.query.Resource,
+			Context:  s.query.Context.ToProto(),
+		}
 		registration := &pb.SessionRegistration{Id: id, Check: check, AllowedAtUnixNanos: s.allowedAt.UnixNano()}
 		request.Registrations, byteCount = append(request.Registrations, registration), byteCount+registration.SizeVT()
 		delete(t.unregistered, id)

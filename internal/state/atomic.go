@@ -36,7 +36,8 @@ func (o atomicOperation) ValidateRequest() *apierror.Error {
 	if writeCount := len(o.GetWrites()); writeCount == 0 {
 		return apierror.NewInvalid("writes", "must contain at least one write")
 	} else if max(writeCount, len(o.GetPreconditions())) > maxAtomicItemCount {
-		return apierror.NewForField(apierror.LimitExceeded, "writes", "an atomic batch has %d writes and %d preconditions, and the limit is %d of each",
+		return apierror.NewForField(apierror.LimitExceeded, "writes",
+			"an atomic batch has %d writes and %d preconditions, and the limit is %d of each",
 			writeCount, len(o.GetPreconditions()), maxAtomicItemCount)
 	}
 	writes := writekind.ListAtomicWrites(o.AtomicWriteRequest)

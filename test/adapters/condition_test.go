@@ -22,7 +22,12 @@ func TestAdaptersSupplyTheContext(t *testing.T) {
 		&pb.GrantRequest{Subject: "user:" + f.user, Resource: "**", Actions: []string{"*"}, Ttl: durationpb.New(time.Hour), Condition: name})
 	harness.RequireNoError(t, err)
 
-	defaults := []string{formatEntity("subject", "user", f.user), readAction, formatEntity("resource", "a", "b"), `"context":{"ip":"10.0.0.1"}`}
+	defaults := []string{
+		formatEntity("subject", "user", f.user),
+		readAction,
+		formatEntity("resource", "a", "b"),
+		`"context":{"ip":"10.0.0.1"}`,
+	}
 	f.requireDecisions(evaluationPath, formatObject(defaults...), "true")
 	items := formatItems(`{}`, `{"context":{"ip":"192.0.2.1"}}`, `{"context":{}}`)
 	f.requireDecisions(evaluationsPath, formatObject(append(defaults, items)...), "[true false false]")

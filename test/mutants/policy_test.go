@@ -7,7 +7,11 @@ var policyMutants = []mutant{
 	{
 		name: "an atomic write applies the steps before a refused one",
 		edits: []edit{
-			{"state/execution/atomic.go", "= t, TrialPass, nil, nil", "= t, TrialPass, nil, nil\ndefer func() { if refusal != nil { _ = runSteps(e) } }()"},
+			{
+				"state/execution/atomic.go",
+				"= t, TrialPass, nil, nil",
+				"= t, TrialPass, nil, nil\ndefer func() { if refusal != nil { _ = runSteps(e) } }()",
+			},
 		},
 		hasPolicy:       true,
 		expectedFailure: "wrong (allow|refusal)",

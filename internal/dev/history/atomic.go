@@ -10,7 +10,8 @@ import (
 )
 
 // recordAtomicSteps records each step of an atomic write as a write of its own, with the index or the refusal of the whole.
-// A step that takes effect at another index, or in spite of the refusal, then contradicts the checks. The steps must be writes of the graph.
+// A step that takes effect at another index, or in spite of the refusal, then contradicts the checks.
+// The steps must be writes of the graph.
 func (h *History) recordAtomicSteps(whole Write) {
 	request := proto.CloneOf(whole.Request.GetAtomicWrite())
 	for index, step := range writekind.ListAtomicWrites(request) {

@@ -77,7 +77,11 @@ func (b graphBound) findFaultInConditionDenial(check *Check, position releasePro
 	case check.Reason == pb.Reason_CONTEXT_MISSING && check.Level != 0:
 		return newFinding(WrongReason, "the context has the only key that conditions read")
 	case b.findMatchingGrant(check, b.isValid, mayFail) == nil:
-		return newFinding(WrongRefusal, fmt.Sprintf("no valid path leads to the named grant with an unmet condition at index %d", b.index), position)
+		return newFinding(
+			WrongRefusal,
+			fmt.Sprintf("no valid path leads to the named grant with an unmet condition at index %d", b.index),
+			position,
+		)
 	default:
 		return nil
 	}

@@ -88,7 +88,10 @@ func (b graphBound) findDenyingRule(check *Check) *link {
 		if exemptions.isLower = !b.isLower; b.isLower {
 			exemptions.earliest, exemptions.latest = max(b.earliest, rule.notBefore), min(b.latest, expiresAt-1)
 		}
-		if !slices.ContainsFunc(rule.getRuleRequest().ExceptGroups, func(group string) bool { return exemptions.isMember(check.Subject, group) }) {
+		if !slices.ContainsFunc(
+			rule.getRuleRequest().ExceptGroups,
+			func(group string) bool { return exemptions.isMember(check.Subject, group) },
+		) {
 			return rule
 		}
 	}
@@ -97,7 +100,13 @@ func (b graphBound) findDenyingRule(check *Check) *link {
 
 // findIgnoredDenyRule requires that no rule denies an allow before the end that it states.
 func (g *graph) findIgnoredDenyRule(check *Check, position releaseProof) *finding {
-	lower := graphBound{graph: g, isLower: true, index: max(check.Index, position.index), earliest: check.Earliest, latest: check.ExpiresAt - 1}
+	lower := graphBound{
+		graph:    g,
+		isLower:  true,
+		index:    max(check.Index, position.index),
+		earliest: check.Earliest,
+		latest:   check.ExpiresAt - 1,
+	}
 	if rule := lower.findDenyingRule(check); rule != nil {
 		return newFinding(WrongAllow, fmt.Sprintf("a deny rule overrides the allow at index %d", lower.index), rule.creation, position)
 	}

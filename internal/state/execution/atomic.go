@@ -29,7 +29,8 @@ func (e *Context) RunAtomically(runSteps func(*Context) *apierror.Error) (refusa
 	e.AtomicPass = FinalPass
 	defer func() { e.AtomicPass = NoAtomicPass }()
 	if refusal = runSteps(e); refusal != nil {
-		return apierror.New(apierror.Internal, "a write failed after its trial had succeeded, and those before it were applied: %s", refusal.Message)
+		return apierror.New(apierror.Internal,
+			"a write failed after its trial had succeeded, and those before it were applied: %s", refusal.Message)
 	}
 	return nil
 }

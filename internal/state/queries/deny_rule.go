@@ -82,7 +82,8 @@ func (s denyRuleSet) restrictAccess(subject string, actions []string, pattern mo
 		// A grant to everyone still allows the members of the excepted groups.
 		isCovered := rulePattern.Covers(pattern) && (subject != model.EveryoneGroup || len(rule.ExceptGroups) == 0)
 		if isCovered {
-			result.actions = slices.DeleteFunc(slices.Clone(result.actions), func(action string) bool { return entity.HasAction(rule.Actions, action) })
+			result.actions = slices.DeleteFunc(slices.Clone(result.actions),
+				func(action string) bool { return entity.HasAction(rule.Actions, action) })
 		}
 		if !isCovered || slices.Contains(result.actions, model.AllActions) {
 			result.exclusions = append(result.exclusions, &pb.Exclusion{DenyRule: rule.Name, Resource: rule.Resource, Actions: denied})

@@ -46,11 +46,19 @@ func TestRuleOverridesGrantsAndDestroysNothing(t *testing.T) {
 func TestScheduledRuleAndExemptionBoundEveryReportedEnd(t *testing.T) {
 	f := newFixture(t)
 	start := f.Now.Add(time.Minute)
-	f.RunWrite("admin", ruleFormat, fmt.Sprintf(`except_groups: "on-call" ttl {seconds: 3600} not_before {seconds: %d}`, start.ToTime().Unix()))
+	f.RunWrite(
+		"admin",
+		ruleFormat,
+		fmt.Sprintf(`except_groups: "on-call" ttl {seconds: 3600} not_before {seconds: %d}`, start.ToTime().Unix()),
+	)
 	for subject, expected := range map[string]model.Time{"alice": start, "bob": f.Now.Add(10 * time.Minute)} {
 		testutil.RequireEqual(t, "the end of the allow", f.DecideCheck(subject, "docs/a").ExpiresAt, expected)
 		caller := statetest.NewCaller(subject)
-		explained, err := f.NewReader().ExplainCheck(caller, &pb.CheckRequest{Subject: subject, Action: "read", Resource: "docs/a"}, f.GetInterval())
+		explained, err := f.NewReader().ExplainCheck(
+			caller,
+			&pb.CheckRequest{Subject: subject, Action: "read", Resource: "docs/a"},
+			f.GetInterval(),
+		)
 		testutil.RequireNoError(t, err)
 		testutil.RequireEqual(t, "the candidate's end", model.TimeFromProto(explained.Candidates[0].ExpiresAt), expected)
 		testutil.RequireEqual(t, "continues_until", explained.ContinuesUntil, nil)
@@ -95,7 +103,12 @@ func TestRuleGainsTheActionsOfItsSetAndLosesNone(t *testing.T) {
 	f.RunWrite("admin", `put_action_set {name: "changes" actions: ["read", "write"]}`)
 	f.ExpectCheck("alice", "docs/a", pb.Reason_DENIED_BY_RULE)
 	changes, _ := f.ReadChanges(&cursor)
-	testutil.RequireEqual(t, "CanEndAllow", model.CanEndAllow(changes[0], model.Query{Subject: "alice", Action: "read", Resource: "docs/a"}), true)
+	testutil.RequireEqual(
+		t,
+		"CanEndAllow",
+		model.CanEndAllow(changes[0], model.Query{Subject: "alice", Action: "read", Resource: "docs/a"}),
+		true,
+	)
 	f.RunWrite("admin", `delete_action_set {name: "changes"}`)
 	f.ExpectStoredCheck("alice", "docs/a", pb.Reason_DENIED_BY_RULE)
 }
