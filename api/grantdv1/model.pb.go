@@ -51,7 +51,7 @@ type Grant struct {
 	Group string `protobuf:"bytes,15,opt,name=group,proto3" json:"group,omitempty"`
 	// The grant also covers the present actions of these sets.
 	ActionSets []string `protobuf:"bytes,16,rep,name=action_sets,json=actionSets,proto3" json:"action_sets,omitempty"`
-	// Each "*" segment of resource matches any one segment. In a grant of the first release it matches only itself.
+	// Each "*" segment of resource matches any one segment. In a grant of version 0.1.0 it matches only itself.
 	HasWildcards bool `protobuf:"varint,17,opt,name=has_wildcards,json=hasWildcards,proto3" json:"has_wildcards,omitempty"`
 	// For a delegation from a group's grant, or an elevation through a stored group: the memberships that it ends with, lowest first.
 	MembershipIds []string `protobuf:"bytes,18,rep,name=membership_ids,json=membershipIds,proto3" json:"membership_ids,omitempty"`

@@ -2268,7 +2268,7 @@ type WriteResult struct {
 	// The access request after a write that creates or changes one.
 	Request *AccessRequest `protobuf:"bytes,6,opt,name=request,proto3" json:"request,omitempty"`
 	// What a write that removes authority has ended. It can be unset while a
-	// cluster is upgraded from the first release, or if the replica was replacing its state.
+	// cluster is upgraded from version 0.1.0, or if the replica was replacing its state.
 	Removal *Removal `protobuf:"bytes,7,opt,name=removal,proto3" json:"removal,omitempty"`
 	// The new or renewed membership.
 	Membership *Membership `protobuf:"bytes,20,opt,name=membership,proto3" json:"membership,omitempty"`

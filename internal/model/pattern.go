@@ -8,7 +8,7 @@ const AnySegment = "*"
 // Pattern is a valid resource pattern or path, with the meaning of its "*" segments.
 type Pattern struct {
 	Text string
-	// HasWildcards is false in a path and in anything stored by the first release, where "*" matches only itself.
+	// HasWildcards is false in a path and in anything stored by version 0.1.0, where "*" matches only itself.
 	HasWildcards bool
 }
 

@@ -8,7 +8,7 @@ import (
 	"path/filepath"
 )
 
-// removeIndexCheckpoints deletes the third release's copies of the check index from dataDirectory, unless that is "".
+// removeIndexCheckpoints deletes version 0.3.0's copies of the check index from dataDirectory, unless that is "".
 // They are never loaded, because they keep any damage to the index's memory.
 func removeIndexCheckpoints(dataDirectory string, logger *slog.Logger) {
 	if dataDirectory == "" {

@@ -67,7 +67,7 @@ func (d *Disk) raiseFormatVersion(version uint32) error {
 }
 
 // formatChangePrefix precedes an entry that raises the cluster format. It is an invalid
-// protobuf tag, so the first release halts there instead of ignoring an unknown field.
+// protobuf tag, so version 0.1.0 halts there instead of ignoring an unknown field.
 const formatChangePrefix = "\x00"
 
 // EncodeEntryData returns the data of a normal Raft entry.

@@ -187,7 +187,7 @@ type Proposal struct {
 	RequestId         uint64            `protobuf:"varint,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	Caller            *Caller           `protobuf:"bytes,3,opt,name=caller,proto3" json:"caller,omitempty"`
 	Writes            []*grantdv1.Write `protobuf:"bytes,4,rep,name=writes,proto3" json:"writes,omitempty"`
-	// The latest format of the replica that validated the writes. The first release sets none, and its "*" is never a wildcard.
+	// The latest format of the replica that validated the writes. Version 0.1.0 sets none, and its "*" is never a wildcard.
 	Format uint32 `protobuf:"varint,15,opt,name=format,proto3" json:"format,omitempty"`
 	// Set by the sequencer, in ascending order of write_index.
 	OrderConstraints []*OrderConstraint `protobuf:"bytes,16,rep,name=order_constraints,json=orderConstraints,proto3" json:"order_constraints,omitempty"`

@@ -80,7 +80,7 @@ func TestServiceReturnsAfterFreezesInTurnAndTwoReboots(t *testing.T) {
 	s.verifyService(s.machines)
 }
 
-// The second release sends its baseline only in lease replies, so the cold start must not wait for one.
+// Version 0.2.0 sends its baseline only in lease replies, so the cold start must not wait for one.
 func TestFrozenMajorityNeedsNoBaselineInAHeartbeat(t *testing.T) {
 	s := newScenario(t, Options{Seed: 1, MayFreeze: true})
 	s.network.intercept = func(_ link, envelope *wire.Envelope) bool {

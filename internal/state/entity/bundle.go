@@ -14,7 +14,7 @@ type Scope interface {
 	GetActions() []string
 }
 
-// Bundle is an entitlement or an access request. Its first part is in the fields that the first release has.
+// Bundle is an entitlement or an access request. Its first part is in the fields that version 0.1.0 has.
 type Bundle interface {
 	Scope
 	GetHasWildcards() bool

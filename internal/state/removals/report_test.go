@@ -52,7 +52,7 @@ func TestRemovalMarksATruncatedCount(t *testing.T) {
 	}
 }
 
-// Replicas of the first release store no report, and all replicas must store the same outcome.
+// Replicas of version 0.1.0 store no report, and all replicas must store the same outcome.
 func TestFormat1StoresNoRemoval(t *testing.T) {
 	f := statetest.NewFixture(t)
 	f.Store = statetest.OpenStore(t, memorykv.NewVolume())

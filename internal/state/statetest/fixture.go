@@ -202,7 +202,7 @@ func (f *Fixture) ExpectWriteBy(caller *wire.Caller, write *pb.Write, reason str
 	return result
 }
 
-// NewFormat1Fixture returns a cluster that still has a node of the first release.
+// NewFormat1Fixture returns a cluster that still has a node of version 0.1.0.
 func NewFormat1Fixture(t *testing.T) *Fixture {
 	f, entry := NewFixture(t), NewFirstEntry()
 	f.Store, entry.ClusterFormat = OpenStore(t, memorykv.NewVolume()), 0

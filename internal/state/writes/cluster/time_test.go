@@ -30,7 +30,7 @@ func TestAcceptTimeIsStoredAndMovesNoFloor(t *testing.T) {
 	testutil.RequireEqual(t, "Floor", f.Machine.GetSummary().Floor, floor)
 }
 
-// A replica of the first release does not know the operation, and records nothing for it.
+// A replica of version 0.1.0 does not know the operation, and records nothing for it.
 func TestAcceptTimeChangesNothingInFormat1(t *testing.T) {
 	f := statetest.NewFormat1Fixture(t)
 	before := f.Machine.GetSummary()

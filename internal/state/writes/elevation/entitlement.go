@@ -125,7 +125,7 @@ func defineEntitlement(
 	created.ActionSets = entity.SortDistinct(created.ActionSets)
 	created.HasWildcards = e.ParsePattern(created.Resource).HasWildcards
 	if created.Resource == previous.GetResource() {
-		created.HasWildcards = previous.HasWildcards // A "*" that the first release stored stays literal.
+		created.HasWildcards = previous.HasWildcards // A "*" that version 0.1.0 stored stays literal.
 	}
 	for position, part := range created.AdditionalResources {
 		created.AdditionalResources[position] = entity.NewPart(e.ParsePattern(part.Resource), model.CanonicalizeActions(part.Actions))

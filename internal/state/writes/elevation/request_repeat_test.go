@@ -37,7 +37,7 @@ func TestRepeatedDeniedExtensionExtendsTheRunningGrant(t *testing.T) {
 	f.ExpectCheck("carol", "db", pb.Reason_ALLOWED)
 }
 
-// A replica of the second release applies the same log until the format rises.
+// A replica of version 0.2.0 applies the same log until the format rises.
 func TestFormat2KeepsItsRulesForSetsRepetitionsAndDeletedGroups(t *testing.T) {
 	f := statetest.NewFormat1Fixture(t)
 	f.ApplyEntry(&wire.LogEntry{ClusterFormat: uint32(migration.Format2)})
