@@ -27,7 +27,7 @@ const (
 type Consistency int32
 
 const (
-	// Use a lease if one is running, and a quorum round otherwise.
+	// Use a lease or a confirmation within the site if the replica can, and a quorum round otherwise.
 	Consistency_CONSISTENCY_UNSPECIFIED Consistency = 0
 	// Always use a quorum round, which needs no timing assumption.
 	Consistency_CONSISTENCY_QUORUM Consistency = 1
