@@ -3,6 +3,7 @@
 package faults
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -53,7 +54,9 @@ func TestConfirmerExposesAFreeze(t *testing.T) {
 						failures <- check.Failure
 					}()
 				}
-				for _, node := range frozen {
+				// The checks must be in the sockets at the thaw, or the neighbor's clock evidence would expose the freeze first.
+				time.Sleep(200 * time.Millisecond)
+				for _, node := range slices.Backward(frozen) {
 					harness.RequireNoError(s.t, s.cluster.Thaw(s.t.Context(), node))
 				}
 				for range checkPaths {

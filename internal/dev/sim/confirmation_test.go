@@ -23,9 +23,9 @@ import (
 const maxConfirmedLatency = 10 * time.Millisecond
 
 // getConfirmedOptions returns six voters, and the check replica a3, with the settings of `init --confirmer-count`.
-func getConfirmedOptions(seed uint64, confirmerCount int) Options {
+func getConfirmedOptions(confirmerCount int) Options {
 	return Options{
-		Seed: seed, VoterCount: 6, CheckReplicaCount: 1, ConfirmerCount: confirmerCount,
+		Seed: 1, VoterCount: 6, CheckReplicaCount: 1, ConfirmerCount: confirmerCount,
 		MayFreeze: true, CallersMayFreeze: true, MayRestoreSnapshots: true,
 	}
 }
@@ -74,7 +74,7 @@ func TestSiteWithEnoughConfirmersAnswersLocally(t *testing.T) {
 		1: {"a1": true, "a3": true, "c2": true}, 2: {"a1": true, "a3": true, "c2": false},
 	} {
 		t.Run(fmt.Sprint("confirmer_count=", confirmerCount), func(t *testing.T) {
-			s := newScenario(t, getConfirmedOptions(1, confirmerCount))
+			s := newScenario(t, getConfirmedOptions(confirmerCount))
 			target := s.requireGrant(s.machines[0], time.Hour)
 			for _, m := range s.getMachines("a1", "a3", "c2") {
 				checkLatency, readLatency := measureLongestCheck(s, m, 300*time.Millisecond), time.Duration(math.MaxInt64)
@@ -100,7 +100,7 @@ func TestFaultyConfirmerFailsNoCheck(t *testing.T) {
 		"no lease":  pauseReplicaAlone,
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := newScenario(t, getConfirmedOptions(1, 1))
+			s := newScenario(t, getConfirmedOptions(1))
 			s.requireGrant(s.machines[0], time.Hour)
 			for _, step := range []struct {
 				faulty, asking string
@@ -125,7 +125,7 @@ func TestFaultyConfirmerFailsNoCheck(t *testing.T) {
 }
 
 func TestQuorumConsistencyIgnoresConfirmers(t *testing.T) {
-	s := newScenario(t, getConfirmedOptions(1, 1))
+	s := newScenario(t, getConfirmedOptions(1))
 	m, reply := s.getMachine("c1"), s.getMachine("c2").process.node.ConfirmRequest()
 	batch := startConfirmedBatch(t, m, reply, protocol.Check{Query: productionQuery, Quorum: true})
 	if m.process.node.TryChecks(batch); batch.Checks[0].Decided || !batch.Checks[1].Decided {
@@ -135,7 +135,7 @@ func TestQuorumConsistencyIgnoresConfirmers(t *testing.T) {
 }
 
 func TestUnsuitableConfirmationCostsAQuorumRound(t *testing.T) {
-	s := newScenario(t, getConfirmedOptions(1, 1))
+	s := newScenario(t, getConfirmedOptions(1))
 	for name, change := range map[string]func(*confirmation.Reply){
 		"unapplied index": func(reply *confirmation.Reply) { reply.ReadIndex += 100 },
 		"other history":   func(reply *confirmation.Reply) { reply.HistoryID++ },
@@ -150,7 +150,7 @@ func TestUnsuitableConfirmationCostsAQuorumRound(t *testing.T) {
 }
 
 func TestConfirmationNeedsTheLeasesOfBothMachines(t *testing.T) {
-	s := newScenario(t, getConfirmedOptions(1, 1))
+	s := newScenario(t, getConfirmedOptions(1))
 	m := s.getMachine("c1")
 	remaining, reply := m.getStatus().LeaseRemaining.AsDuration(), s.getMachine("c2").process.node.ConfirmRequest()
 	reply.Interval = reply.Interval.Advance(remaining, remaining)
@@ -167,7 +167,7 @@ func TestConfirmationNeedsTheLeasesOfBothMachines(t *testing.T) {
 
 // The asking replica has applied a revoke and not reported it. If it is a memory image, it may have forgotten that report.
 func TestConfirmedCheckReadsAtTheReportOfItsConfirmer(t *testing.T) {
-	s := newScenario(t, getConfirmedOptions(1, 1))
+	s := newScenario(t, getConfirmedOptions(1))
 	target := s.requireGrant(s.machines[0], time.Hour)
 	// These have a replica's state before its report of each index, and a reply between its report and the release.
 	type unreportedState struct {
@@ -209,7 +209,7 @@ func TestConfirmerExposesAnImageWithinItsLease(t *testing.T) {
 	for _, voterCount := range []int{5, 6} {
 		for imageName, advancesClocks := range map[string]bool{"a1": true, "a2": false, "a3": true} {
 			t.Run(fmt.Sprint(voterCount, " voters, ", imageName), func(t *testing.T) {
-				options := getConfirmedOptions(1, 1)
+				options := getConfirmedOptions(1)
 				options.VoterCount = voterCount
 				r := startImageRun(t, options, imageName, func(scenario) {})
 				r.requireRevoke(r.getLeader(), r.target)
@@ -221,7 +221,7 @@ func TestConfirmerExposesAnImageWithinItsLease(t *testing.T) {
 }
 
 func TestImageCountsNoReplyToAConfirmationThatItHasForgotten(t *testing.T) {
-	r := startImageRun(t, getConfirmedOptions(1, 1), "c1", func(scenario) {})
+	r := startImageRun(t, getConfirmedOptions(1), "c1", func(scenario) {})
 	var replies []confirmationReply
 	r.network.observeConfirmation = func(path link, reply confirmationReply) {
 		if path.to == "c1" {
@@ -246,7 +246,7 @@ func TestImageCountsNoReplyToAConfirmationThatItHasForgotten(t *testing.T) {
 }
 
 func TestConfirmerSuppliesTheTimeAfterAShortFreeze(t *testing.T) {
-	s := newScenario(t, getConfirmedOptions(1, 1))
+	s := newScenario(t, getConfirmedOptions(1))
 	leader := s.getLeader()
 	p := leader.process
 	s.network.intercept = func(path link, envelope *wire.Envelope) bool {
@@ -281,7 +281,7 @@ func TestConfirmerSuppliesTheTimeAfterAShortFreeze(t *testing.T) {
 }
 
 func TestConfirmedGrantTakesAsLongAsARevoke(t *testing.T) {
-	s := newScenario(t, getConfirmedOptions(1, 1))
+	s := newScenario(t, getConfirmedOptions(1))
 	leader, startedAt := s.getLeader(), s.now
 	target := s.requireGrant(leader, time.Hour)
 	grantLatency := s.now - startedAt

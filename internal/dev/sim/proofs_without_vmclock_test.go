@@ -23,7 +23,7 @@ func runWithEachProof(t *testing.T, test func(t *testing.T, s scenario, isConfir
 	for _, voterCount := range []int{5, 6} {
 		for confirmerCount := range 2 {
 			t.Run(fmt.Sprint(voterCount, " voters, confirmer_count=", confirmerCount), func(t *testing.T) {
-				options := getConfirmedOptions(1, confirmerCount)
+				options := getConfirmedOptions(confirmerCount)
 				options.VoterCount, options.CheckReplicaCount = voterCount, 7-voterCount
 				test(t, newScenario(t, options), confirmerCount > 0)
 			})
@@ -83,7 +83,7 @@ func TestUnnoticedFreezeOfTwoMachinesOfASite(t *testing.T) {
 		"one confirmer, wrongly declared": {1, modeUnary, false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			options := getConfirmedOptions(1, testCase.confirmerCount)
+			options := getConfirmedOptions(testCase.confirmerCount)
 			options.CheckReplicaCount = testCase.confirmerCount / 2
 			s := newScenario(t, options)
 			if count := countAllowsAfterAnUnnoticedFreeze(t, s, s.getMachines("a1", "a2"), testCase.mode); (count == 0) != testCase.isSafe {

@@ -119,7 +119,9 @@ func TestChannelWithoutAValidReplyEndsAndConfirmsNothing(t *testing.T) {
 	for name, encodeReply := range map[string]func(nonce uint64) []byte{
 		"silence":     func(uint64) []byte { return nil },
 		"another key": func(nonce uint64) []byte { return newCodec(nil).encodeMessage(message{kindReply, nonce, testReply}) },
-		"a request":   func(nonce uint64) []byte { return newCodec(testKey).encodeMessage(message{kindRequest, nonce, testReply}) },
+		"a request": func(nonce uint64) []byte {
+			return newCodec(testKey).encodeMessage(message{kindRequest, nonce, testReply})
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
