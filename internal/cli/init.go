@@ -81,7 +81,10 @@ clock of --independent-callers and the machine has a VMClock device.`,
 		&nodeArguments,
 		"node",
 		nil,
-		fmt.Sprintf("a voter as `NAME,SITE,HOST[:PORT][,ZONE]`, five or six times; it uses three ports from PORT (default %d)", deployment.DefaultPort),
+		fmt.Sprintf(
+			"a voter as `NAME,SITE,HOST[:PORT][,ZONE]`, five or six times; it uses three ports from PORT (default %d)",
+			deployment.DefaultPort,
+		),
 	)
 	flags.StringVar(&spec.HostClock, "host-clock", "", `"continuous" or "may-freeze"`)
 	flags.IntVar(&spec.ConfirmerCount, "confirmer-count", 0, confirmerCountUsage)
