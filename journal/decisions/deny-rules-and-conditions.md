@@ -34,3 +34,17 @@ The group of everyone is `*`, because directories often have a stored group name
 - A deleted group's memberships stay valid in the index. The deletion therefore rewrites the rules and conditions that name the group.
 - The first `ListSubjects` compared a rule with the grant's pattern instead of the requested path, and listed denied subjects.
 - The simulator's history checker found that the result of a put lacked the rule.
+
+## Cost
+
+Without policy, `BenchmarkDecide/typical/batch` with 50,000 grants and 1,000,000 checks takes 2,929 million instructions in the index's packages, against 2,847 before
+(Cachegrind, one run each, including the load). It allocates nothing. The first version took 2,989, because it tested for policy once per check instead of once per batch.
+
+| Expression, in `BenchmarkEvaluate` on a busy machine | ns | Allocations |
+|---|---|---|
+| `context.mfa == true` | 177 | 0 |
+| `now.isWithin(...)` | 628 | 5 |
+| `cidr(...).containsIP(context.ip)` | 908 | 5 |
+
+`grantd bench --workload polaris --conditions --deny-rules 1000` runs the benchmark under policy. At a tenth of the scale it verified 349,100 checks without a violation.
+Its p99 has not been compared with a run without policy, because the machine was too busy for that.

@@ -246,6 +246,10 @@ func (w sdkWriter) Write(ctx context.Context, writes []*pb.Write) ([]*pb.WriteRe
 		result, err = w.RemoveMember(ctx, operation.RemoveMember)
 	case *pb.Write_CreateGroup:
 		result, err = w.CreateGroup(ctx, operation.CreateGroup)
+	case *pb.Write_PutCondition:
+		result, err = w.PutCondition(ctx, operation.PutCondition)
+	case *pb.Write_PutDenyRule:
+		result, err = w.PutDenyRule(ctx, operation.PutDenyRule)
 	case *pb.Write_RevokeSubject:
 		result, err = w.RevokeSubject(ctx, operation.RevokeSubject)
 	default:

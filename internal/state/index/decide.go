@@ -135,10 +135,7 @@ func (r *reader) decideQueries(queries []model.Query, decisions []model.Decision
 	if len(undecided) > 0 {
 		r.decideBatchByGroups(space, probes, undecided, decisions)
 	}
-	for position := range probes {
-		r.addEveryoneGrants(&probes[position], &decisions[position])
-		r.applyDenyRules(&probes[position], &decisions[position])
-	}
+	policyReader{r}.finishBatch(probes, decisions[:len(probes)])
 }
 
 // decideBatchByGroups continues decideQueries for the probes at positions.

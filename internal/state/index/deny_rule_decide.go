@@ -12,6 +12,19 @@ import (
 // policyReader evaluates the rules that restrict grants.
 type policyReader struct{ *reader }
 
+// finishBatch calls addEveryoneGrants and applyDenyRules for each probe, unless the index has nothing for either to find.
+func (r policyReader) finishBatch(probes []probe, decisions []model.Decision) {
+	hasPolicy := r.index.everyone.Load() != 0 || !r.index.denyRules.shapes.isEmpty()
+	baseIndex := r.index.denyRules.baseIndex.Load() // As in applyDenyRules, this load comes last.
+	if !hasPolicy && baseIndex == 0 {
+		return
+	}
+	for position := range probes {
+		r.addEveryoneGrants(&probes[position], &decisions[position])
+		r.applyDenyRules(&probes[position], &decisions[position])
+	}
+}
+
 // applyDenyRules completes the decision of the grants. A rule overrides or shortens an allow, and leaves a denial as it is.
 func (r *reader) applyDenyRules(p *probe, decision *model.Decision) {
 	if decision.Reason != pb.Reason_ALLOWED {
