@@ -25,9 +25,10 @@ import (
 // silenceTimeout ends a channel without input, because TCP takes seconds to recover from a partition.
 const silenceTimeout = 10 * confirmation.ProbeInterval
 
-// Loop is an event loop. eventloop.Group documents the method.
+// Loop is an event loop. eventloop.Group documents the methods.
 type Loop interface {
 	WatchDescriptor(descriptor int, onEvent func(hasEnded bool) (isOpen bool), onEnd func())
+	ShareFirstThread()
 }
 
 // Options configures an Endpoint.
@@ -82,6 +83,7 @@ func Start(options Options) (*Endpoint, error) {
 	if options.ConfirmerCount > 0 && options.Zone != "" {
 		e.asker = confirmation.NewAsker(options.Zone, options.ConfirmerCount, e.outbound)
 		options.Waiters.UseConfirmers(e.joinRound)
+		options.Loop.ShareFirstThread()
 	}
 	options.Loop.WatchDescriptor(timer, e.handleTimer, e.closeTimer)
 	return e, nil

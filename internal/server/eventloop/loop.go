@@ -50,6 +50,9 @@ type loop struct {
 	now         time.Duration
 	lastEventAt time.Duration
 	spareInbox  []task
+	// borrower is nil before ShareFirstThread. The loop keeps its own thread until lendableAt.
+	borrower   *Group
+	lendableAt time.Duration
 	// output is that of the present turn.
 	output []byte
 }
@@ -68,16 +71,19 @@ func (l *loop) runUntilStopped() {
 	l.thread.Lock()
 	defer l.thread.Unlock()
 	for nextSweep := ReadClock(); !l.isStopping; {
-		l.pollSockets()
+		switch {
+		case !l.prepareToSleep():
+			l.pollSockets(0)
+		case l.borrower != nil && l.now >= l.lendableAt:
+			l.lendToFirstThread()
+		default:
+			l.pollSockets(sweepInterval)
+		}
 		if l.now >= nextSweep {
 			l.sweepConnections()
 			nextSweep = l.now + sweepInterval
 		}
-		// Callers that have become ready precede those that have used up a turn.
-		l.scheduler.resumePreemptedCallers()
-		for nextPoll := l.now + turnDuration; l.now < nextPoll && l.scheduler.hasReadyCaller(); {
-			l.runTurn()
-		}
+		l.runTurns()
 	}
 	l.endWatchers()
 	l.mutex.Lock()
@@ -87,14 +93,26 @@ func (l *loop) runUntilStopped() {
 	l.runInbox()
 }
 
-func (l *loop) pollSockets() {
-	var timeout time.Duration
-	if l.scheduler.isIdle() {
-		// postTask sets hasTasks before it reads needsWakeup, so one of the two threads sees the other's flag.
-		if l.needsWakeup.Store(true); !l.hasTasks.Load() {
-			timeout = sweepInterval
-		}
+// runTurns serves the ready callers until the next poll is due.
+func (l *loop) runTurns() {
+	// Callers that have become ready precede those that have used up a turn.
+	l.scheduler.resumePreemptedCallers()
+	for nextPoll := l.now + turnDuration; l.now < nextPoll && l.scheduler.hasReadyCaller(); {
+		l.runTurn()
 	}
+}
+
+// prepareToSleep reports whether the loop has no work. If so, the next task causes an event.
+func (l *loop) prepareToSleep() bool {
+	if !l.scheduler.isIdle() {
+		return false
+	}
+	// postTask sets hasTasks before it reads needsWakeup, so one of the two threads sees the other's flag.
+	l.needsWakeup.Store(true)
+	return !l.hasTasks.Load()
+}
+
+func (l *loop) pollSockets(timeout time.Duration) {
 	events := l.poller.waitForEvents(timeout, l.now-l.lastEventAt < l.busyTimeout)
 	l.now = ReadClock()
 	l.needsWakeup.Store(false)

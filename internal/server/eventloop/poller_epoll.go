@@ -51,8 +51,11 @@ func (p *poller) addSocket(socket *Socket) error {
 	return p.addDescriptor(socket.descriptor, socketEvents)
 }
 
+func (p *poller) getDescriptor() int { return p.descriptor }
+
+// watchDescriptor is level-triggered, because one poll of a lent loop can leave events.
 func (p *poller) watchDescriptor(descriptor int) error {
-	return p.addDescriptor(descriptor, socketEvents&^unix.EPOLLOUT)
+	return p.addDescriptor(descriptor, unix.EPOLLIN|unix.EPOLLRDHUP)
 }
 
 func (p *poller) addDescriptor(descriptor int, events uint32) error {

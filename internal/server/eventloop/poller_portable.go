@@ -34,6 +34,8 @@ func (*poller) closeDescriptors() {}
 
 func (p *poller) addSocket(socket *Socket) error { return socket.setPoller(p) }
 
+func (*poller) getDescriptor() int { return -1 }
+
 func (*poller) watchDescriptor(int) error { return errors.ErrUnsupported }
 
 // removeDescriptor does nothing: no descriptor is used twice, so a late event only wakes the loop.

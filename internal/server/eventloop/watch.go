@@ -1,7 +1,7 @@
 package eventloop
 
-// WatchDescriptor makes the first loop call onEvent when descriptor gets new input or ends, ahead of the callers' turns.
-// onEvent must be short, and must read all input. Once it returns false, or if the descriptor cannot be watched,
+// WatchDescriptor makes the first loop call onEvent while descriptor has input or has ended, ahead of the callers' turns.
+// onEvent must be short. Once it returns false, or if the descriptor cannot be watched,
 // the loop calls onEnd, which may close the descriptor. Only the poller of Linux can watch one.
 func (g *Group) WatchDescriptor(descriptor int, onEvent func(hasEnded bool) (isOpen bool), onEnd func()) {
 	l := g.loops[0]
