@@ -59,7 +59,7 @@ func (m *raftMember) tickLeases() {
 		_, leader := m.getLeader()
 		m.leases.UpdateTiming(n.tick, exchange.Topology{
 			Nodes: n.nodes, Leader: leader, HasSyncLeases: m.syncLeases.HasResumableVoter(),
-			IsCheckReplica: m.isCheckReplica(), HasSubleases: !n.parent.ledger.IsEmpty(),
+			IsCheckReplica: m.isCheckReplica(), HasSubleases: !n.parent.ledger.IsEmpty(), HasConfirmers: n.config.HasConfirmers(),
 			IsSequencingBulkLoad: m.isLeader() && m.leadership.sequencer.IsBulkLoad(n.tick),
 		})
 	}

@@ -299,3 +299,35 @@ func TestSeedsWithConfirmers(t *testing.T) {
 		}
 	}
 }
+
+// A check waits for the apply of its confirmer's read index, whether or not that entry concerns it.
+func TestWritesDelayFewConfirmedChecks(t *testing.T) {
+	for confirmerCount, checkReplicaCount := range map[int]int{1: 0, 2: 8} {
+		t.Run(fmt.Sprint("confirmer_count=", confirmerCount), func(t *testing.T) {
+			options := getConfirmedOptions(confirmerCount)
+			options.CheckReplicaCount, options.RetainLog = checkReplicaCount, true
+			s := newScenario(t, options)
+			const sampleCount = 3000
+			aheadCounts := map[link]int{}
+			for sample := range sampleCount {
+				if sample%10 == 0 {
+					s.clients.sendWrite(s.machines[0], adminSubject, newGrantWrite(s.newOperationID(), productionQuery, time.Hour), ignoreWrite)
+				}
+				s.runFor(time.Millisecond)
+				for _, asking := range s.machines {
+					for _, confirming := range s.machines {
+						isAhead := confirming.process.node.GetView().ReadIndex > asking.process.node.GetView().AppliedIndex
+						if isAhead && asking.node.Site == confirming.node.Site {
+							aheadCounts[link{confirming.name, asking.name}]++
+						}
+					}
+				}
+			}
+			for path, count := range aheadCounts {
+				if count > sampleCount/200 {
+					t.Errorf("%s read ahead of the apply at %s in %d of %d samples, expected at most 0.5%%", path.from, path.to, count, sampleCount)
+				}
+			}
+		})
+	}
+}

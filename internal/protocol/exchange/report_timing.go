@@ -23,6 +23,8 @@ const (
 	// how late another holder's report must be before this one holds its own back.
 	arrivalMargin = 2 * time.Millisecond
 	silenceMargin = 20 * time.Millisecond
+	// minConfirmerReportDelay lets the other replicas of the site apply an entry first. All their checks would otherwise wait for that.
+	minConfirmerReportDelay = 2 * time.Millisecond
 )
 
 // reportTiming is recomputed at each tick. The zero value delays nothing.
@@ -58,7 +60,7 @@ type Topology struct {
 	// HasSyncLeases is true if an early commit takes four voters.
 	HasSyncLeases bool
 	// These describe this replica.
-	IsCheckReplica, HasSubleases, IsSequencingBulkLoad bool
+	IsCheckReplica, HasSubleases, HasConfirmers, IsSequencingBulkLoad bool
 }
 
 // DisableTiming makes reports and acknowledgements due at once, until the next UpdateTiming.
@@ -104,6 +106,9 @@ func (e *Exchange) UpdateTiming(tick clock.Ticks, topology Topology) {
 		e.timing.subleaseDelay = max(0, sublease.MaxDuration-lead-slack/2)
 	}
 	e.timing.isEnabled, e.timing.reportDelay = true, max(0, lead+slack/2+max(subleaseDelay, e.timing.subleaseDelay))
+	if topology.HasConfirmers {
+		e.timing.reportDelay = max(e.timing.reportDelay, minConfirmerReportDelay)
+	}
 }
 
 // observeReport records the report of a holder that this replica reaches as peer, or of its own with a zero round trip.
