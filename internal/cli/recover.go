@@ -220,6 +220,9 @@ of three voters. It fails unless a node is waiting for it.`,
 		if err != nil {
 			return err
 		}
+		if err := s.cluster.Files.MarkFounded(); err != nil {
+			command.PrintErrln("cannot record in --directory that the cluster is founded:", err)
+		}
 		return s.printResult(&pb.ConfirmDisksResponse{}, func(t *table) {
 			t.addRow(`Disks confirmed. Follow the recovery with "grantd status".`)
 		})

@@ -30,7 +30,7 @@ func newRootCommand() *cobra.Command {
 	)
 	root.AddCommand(
 		newServeCommand(), newCheckProcessCommand(), newWitnessCommand(), newAgentCommand(),
-		newInitCommand(), newKubernetesConfigCommand(), newDevCommand(), newTestServerCommand(),
+		newInitCommand(), newHelmValuesCommand(), newPreparePodCommand(), newKubernetesConfigCommand(), newDevCommand(), newTestServerCommand(),
 		newDemoCommand(), newBenchCommand(), newVersionCommand(),
 	)
 	return root

@@ -111,6 +111,8 @@ type Config struct {
 
 	// OIDC, if set, lets callers authenticate with a bearer token.
 	OIDC *OIDC `json:"oidc,omitempty"`
+	// ServiceAccountIssuers are the Kubernetes clusters whose service account tokens are accepted.
+	ServiceAccountIssuers []ServiceAccountIssuer `json:"service_account_issuers,omitempty"`
 	// Webhook, if set, tells approvers of access requests while this node is the leader.
 	Webhook *Webhook `json:"webhook,omitempty"`
 	// SCIM, if set, lets an identity provider keep users and groups current through this node.
@@ -174,6 +176,9 @@ func Load(path string) (*Config, error) {
 		settings.ConsoleURL = cmp.Or(settings.ConsoleURL, node.HTTPURL)
 		resolvePath(filepath.Dir(path), &settings.CAFile)
 		resolvePath(filepath.Dir(path), &settings.ConsoleClientSecretFile)
+	}
+	for index := range config.ServiceAccountIssuers {
+		config.ServiceAccountIssuers[index].resolveFields(filepath.Dir(path))
 	}
 	config.resolveWorkflowSettings(filepath.Dir(path))
 	return config, nil

@@ -27,6 +27,7 @@ func (c *Config) Validate() error {
 		ValidateConfirmerCount(c.ConfirmerCount),
 		ValidateZone(c.Zone),
 		c.OIDC.validateFields(),
+		validateServiceAccountIssuers(c.ServiceAccountIssuers),
 		c.Webhook.validateFields(),
 		c.SCIM.validateFields(c.OIDC),
 	}

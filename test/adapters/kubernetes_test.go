@@ -3,12 +3,7 @@
 package adapters
 
 import (
-	"crypto/rand"
-	"crypto/rsa"
-	"crypto/x509"
-	"encoding/pem"
 	"fmt"
-	"net"
 	"os"
 	"path/filepath"
 	"strings"
@@ -20,7 +15,7 @@ import (
 )
 
 const (
-	adminToken = "admin-token"
+	adminToken = harness.KubernetesAdminToken
 	userToken  = "user-token"
 
 	configMapsResource = "kubernetes/prod/namespaces/shop/configmaps"
@@ -29,8 +24,8 @@ const (
 
 // apiServer is a kube-apiserver with its own etcd, and with the config map shop/settings.
 type apiServer struct {
-	t                  *testing.T
-	directory, address string
+	t *testing.T
+	harness.APIServer
 }
 
 // writeKubernetesConfig runs the command that an operator runs, and returns the configuration's path.
@@ -46,41 +41,16 @@ func (f *fixture) writeKubernetesConfig(nodes ...devcluster.Node) string {
 }
 
 func startAPIServer(t *testing.T, user, configurationPath string) *apiServer {
-	s := &apiServer{t: t, directory: t.TempDir(), address: findFreeAddress(t)}
-	etcdURL, peerURL := "http://"+findFreeAddress(t), "http://"+findFreeAddress(t)
-	harness.StartProgram(t, "etcd", s.directory, "--listen-client-urls", etcdURL, "--advertise-client-urls", etcdURL,
-		"--listen-peer-urls", peerURL, "--initial-advertise-peer-urls", peerURL, "--initial-cluster", "default="+peerURL)
-
-	key, err := rsa.GenerateKey(rand.Reader, 2048)
-	harness.RequireNoError(t, err)
-	keyFile := writeFile(
-		t,
-		s.directory,
-		"accounts.key",
-		string(pem.EncodeToMemory(&pem.Block{Type: "RSA PRIVATE KEY", Bytes: x509.MarshalPKCS1PrivateKey(key)})),
-	)
-	tokenFile := writeFile(t, s.directory, "tokens.csv", fmt.Sprintf("%s,admin,1,system:masters\n%s,user:%s,2\n", adminToken, userToken, user))
-	writeFile(t, s.directory, "kubeconfig", "")
-	host, port, _ := net.SplitHostPort(s.address)
-	harness.StartProgram(t, "kube-apiserver", s.directory,
-		"--authorization-config", configurationPath, "--token-auth-file", tokenFile, "--etcd-servers", etcdURL, "--cert-dir", s.directory,
-		"--bind-address", host, "--advertise-address", host, "--secure-port", port, "--endpoint-reconciler-type", "none",
-		"--service-cluster-ip-range", "10.0.0.0/24", "--service-account-issuer", "https://"+s.address,
-		"--service-account-key-file", keyFile, "--service-account-signing-key-file", keyFile)
-	harness.WaitUntil(t, func() error {
-		if output, err := s.runKubectl(adminToken, "get --raw /readyz"); err != nil {
-			return fmt.Errorf("%w: %s", err, output)
-		}
-		return nil
-	})
+	tokenLine := fmt.Sprintf("%s,user:%s,2\n", userToken, user)
+	s := &apiServer{t: t, APIServer: harness.StartAPIServer(t, tokenLine, "--authorization-config", configurationPath)}
 	s.requireSuccess(adminToken, "create namespace shop")
 	s.requireSuccess(adminToken, "create configmap settings --namespace shop")
 	return s
 }
 
 func (s *apiServer) runKubectl(token, commandLine string) (string, error) {
-	return runProgram(s.t, s.directory, "kubectl", append(strings.Fields(commandLine), "--server", "https://"+s.address, "--token", token,
-		"--certificate-authority", "apiserver.crt", "--kubeconfig", "kubeconfig", "--cache-dir", "cache")...)
+	arguments := append(strings.Fields(commandLine), "--token", token, "--kubeconfig", s.Kubeconfig, "--cache-dir", "cache")
+	return runProgram(s.t, s.Directory, "kubectl", arguments...)
 }
 
 func (s *apiServer) requireSuccess(token, commandLine string) {

@@ -38,6 +38,7 @@ type checkProcessSettings struct {
 	ConfirmerCount                 int
 	CAFile, CertFile, KeyFile      string
 	OIDC                           *config.OIDC
+	ServiceAccountIssuers          []config.ServiceAccountIssuer
 	DataDirectory                  string
 	DecisionLogFile, ProfileSocket string
 	// VMClockFile is empty without a VMClock device. VMGeneration is the one in which the replica started.
@@ -64,7 +65,7 @@ func newCheckProcessRunner(
 	r := &checkProcessRunner{Host: host, logOutput: options.LogOutput, settings: checkProcessSettings{
 		Node: settings.Node, CAFile: settings.CAFile, CertFile: settings.ServerCertFile, KeyFile: settings.ServerKeyFile,
 		OIDC: settings.OIDC, DataDirectory: settings.DataDirectory, DecisionLogFile: settings.DecisionLogFile,
-		Zone: settings.Zone, ConfirmerCount: settings.ConfirmerCount,
+		Zone: settings.Zone, ConfirmerCount: settings.ConfirmerCount, ServiceAccountIssuers: settings.ServiceAccountIssuers,
 	}}
 	r.settings.VMClockFile, r.settings.VMGeneration = generation.GetOrigin()
 	if options.ProfileSocket != "" {
@@ -145,15 +146,11 @@ func RunCheckProcess(ctx context.Context, input io.Reader, logOutput io.Writer) 
 		CoreCount: coreCount, ReservedProcessorCount: reservedProcessorCount, DecisionLog: decisions, Logger: logger,
 		CAFile: settings.CAFile, CertFile: settings.CertFile, KeyFile: settings.KeyFile,
 	}
-	if settings.OIDC != nil {
-		verifier, err := oidc.NewVerifier(settings.OIDC, logger)
-		if err != nil {
-			return fmt.Errorf("oidc.ca_file: %w", err)
-		}
-		verifier.UseKeyCache(settings.DataDirectory)
-		options.VerifyToken = verifier.VerifyToken
-		go verifier.Run(ctx)
+	verifiers, err := oidc.NewVerifierSet(settings.OIDC, settings.ServiceAccountIssuers, logger)
+	if err != nil {
+		return err
 	}
+	startVerifiers(ctx, verifiers, settings.DataDirectory, &options)
 	checkServer, err := server.NewCheckServer(process.Backend, options)
 	if err != nil {
 		return err

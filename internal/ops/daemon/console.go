@@ -30,19 +30,17 @@ func newServerWithConsole(
 	settings *config.Config,
 	options server.Options,
 ) (*server.Server, error) {
+	verifiers, err := oidc.NewVerifierSet(settings.OIDC, settings.ServiceAccountIssuers, options.Logger)
+	if err != nil {
+		return nil, err
+	}
 	var signIn console.SignIn = console.NoSignIn{}
 	if settings.OIDC != nil {
-		verifier, err := oidc.NewVerifier(settings.OIDC, options.Logger)
-		if err != nil {
-			return nil, fmt.Errorf("oidc.ca_file: %w", err)
-		}
-		if signIn, err = console.NewOIDCSignIn(settings.OIDC, verifier); err != nil {
+		if signIn, err = console.NewOIDCSignIn(settings.OIDC, verifiers[0]); err != nil {
 			return nil, err
 		}
-		verifier.UseKeyCache(settings.DataDirectory)
-		options.VerifyToken = verifier.VerifyToken
-		go verifier.Run(ctx)
 	}
+	startVerifiers(ctx, verifiers, settings.DataDirectory, &options)
 	api, err := server.NewForReplica(replica, options)
 	if err != nil {
 		return nil, err

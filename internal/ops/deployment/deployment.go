@@ -6,6 +6,7 @@
 //	cluster.json      the description that clients connect by
 //	template.json     the settings and public keys that a new node starts from
 //	server-names.json the further names of the server certificates, if there are any
+//	founded           exists once the cluster has started
 //	clients/          the first admin's certificate and key
 //	nodes/NAME/       everything that one machine needs
 //
@@ -135,7 +136,7 @@ func (d Deployment) writeCluster(nodes []generatedNode) error {
 		if err := d.writeNode(directory, node); err != nil {
 			return err
 		}
-		if err := initializeDisk(directory, node); err != nil {
+		if err := initializeDisk(filepath.Join(directory, dataDirectoryName), &node.config); err != nil {
 			return err
 		}
 		description.Nodes = append(description.Nodes, node.spec.GetEndpoints())

@@ -185,11 +185,11 @@ func (d Deployment) writeNode(directory string, node generatedNode) error {
 	})
 }
 
-// initializeDisk makes the data directory in directory that of a founding voter.
-func initializeDisk(directory string, node generatedNode) error {
-	volume, err := pebblekv.OpenVolume(filepath.Join(directory, dataDirectoryName), pebblekv.Options{Logger: slog.New(slog.DiscardHandler)})
+// initializeDisk makes dataDirectory that of a founding voter.
+func initializeDisk(dataDirectory string, settings *config.Config) error {
+	volume, err := pebblekv.OpenVolume(dataDirectory, pebblekv.Options{Logger: slog.New(slog.DiscardHandler)})
 	if err != nil {
 		return err
 	}
-	return errors.Join(storage.Initialize(volume, storage.Identity{ClusterID: node.config.ClusterID, Node: node.spec.Name}), volume.Close())
+	return errors.Join(storage.Initialize(volume, storage.Identity{ClusterID: settings.ClusterID, Node: settings.Node}), volume.Close())
 }

@@ -25,7 +25,7 @@ type savedKeys struct {
 
 // UseKeyCache lets the keys survive a restart while the provider is unreachable. It must precede Run.
 func (v *Verifier) UseKeyCache(directory string) {
-	v.cachePath = filepath.Join(directory, keyCacheFileName)
+	v.cachePath = filepath.Join(directory, v.cacheFileName)
 	if err := v.loadKeys(); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		v.logger.Info("ignoring the saved keys of the identity provider", "error", err)
 	}

@@ -40,10 +40,13 @@ type keySet struct {
 	cachedBytes    atomic.Int64
 }
 
-func fetchKeyDocument(ctx context.Context, httpClient *http.Client, keysURL string) ([]byte, error) {
+func fetchKeyDocument(ctx context.Context, httpClient *http.Client, keysURL, bearerToken string) ([]byte, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, keysURL, nil)
 	if err != nil {
 		return nil, err
+	}
+	if bearerToken != "" {
+		request.Header.Set("Authorization", "Bearer "+bearerToken)
 	}
 	response, err := httpClient.Do(request)
 	if err != nil {

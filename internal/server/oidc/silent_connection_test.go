@@ -36,7 +36,7 @@ func TestRefreshesLeaveASilentHTTP2Connection(t *testing.T) {
 			return local, nil
 		}
 		for range 3 {
-			if _, err := fetchKeyDocument(t.Context(), httpClient, server.URL); err == nil {
+			if _, err := fetchKeyDocument(t.Context(), httpClient, server.URL, ""); err == nil {
 				t.Fatal("the silent provider has answered")
 			}
 			time.Sleep(retryInterval)

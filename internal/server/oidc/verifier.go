@@ -41,7 +41,10 @@ type Verifier struct {
 	logger     *slog.Logger
 	maxKeyAge  time.Duration
 	// cachePath is empty unless UseKeyCache was called.
-	cachePath string
+	cachePath, cacheFileName string
+	// fetchDocuments returns the provider's endpoints and its key document.
+	fetchDocuments func(context.Context) (*Provider, []byte, error)
+	mapClaims      func(*config.OIDC, *gooidc.IDToken) (*wire.Caller, error)
 
 	latest atomic.Pointer[snapshot]
 	// refreshRequests has capacity 1, so concurrent requests merge.
@@ -72,7 +75,9 @@ func NewVerifier(settings *config.OIDC, logger *slog.Logger) (*Verifier, error) 
 	v := &Verifier{
 		settings: settings, httpClient: httpClient, logger: logger, maxKeyAge: cmp.Or(time.Duration(settings.MaxKeyAge), config.DefaultMaxKeyAge),
 		refreshRequests: make(chan struct{}, 1), waiters: make(chan struct{}, maxKeyWaiters),
+		cacheFileName: keyCacheFileName, mapClaims: mapClaims,
 	}
+	v.fetchDocuments = v.discoverDocuments
 	v.latest.Store(&snapshot{replaced: make(chan struct{})})
 	return v, nil
 }
@@ -125,14 +130,19 @@ func (v *Verifier) refreshKeys(ctx context.Context) bool {
 	return err == nil
 }
 
+func (v *Verifier) discoverDocuments(ctx context.Context) (*Provider, []byte, error) {
+	provider, err := Discover(v.WithHTTPClient(ctx), v.settings.Issuer)
+	if err != nil {
+		return nil, nil, err
+	}
+	document, err := fetchKeyDocument(ctx, v.httpClient, provider.KeysURL, "")
+	return provider, document, err
+}
+
 // fetchInto leaves next unchanged on an error. Unchanged keys keep their cache.
 func (v *Verifier) fetchInto(ctx context.Context, next *snapshot) error {
 	startedAt := time.Now()
-	provider, err := Discover(v.WithHTTPClient(ctx), v.settings.Issuer)
-	if err != nil {
-		return err
-	}
-	document, err := fetchKeyDocument(ctx, v.httpClient, provider.KeysURL)
+	provider, document, err := v.fetchDocuments(ctx)
 	if err != nil {
 		return err
 	}
@@ -194,7 +204,7 @@ func (v *Verifier) VerifyToken(ctx context.Context, token string) (*wire.Caller,
 	if err != nil {
 		return nil, newRefusal(err.Error())
 	}
-	caller, err := mapClaims(v.settings, verified)
+	caller, err := v.mapClaims(v.settings, verified)
 	if err != nil {
 		return nil, newRefusal(err.Error())
 	}

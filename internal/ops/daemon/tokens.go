@@ -1,0 +1,19 @@
+package daemon
+
+import (
+	"context"
+
+	"polaris.example/grantd/internal/server"
+	"polaris.example/grantd/internal/server/oidc"
+)
+
+// startVerifiers makes the server of options accept the tokens of verifiers, and keeps their keys current until ctx ends.
+func startVerifiers(ctx context.Context, verifiers oidc.VerifierSet, dataDirectory string, options *server.Options) {
+	for _, verifier := range verifiers {
+		verifier.UseKeyCache(dataDirectory)
+		go verifier.Run(ctx)
+	}
+	if len(verifiers) > 0 {
+		options.VerifyToken = verifiers.VerifyToken
+	}
+}
