@@ -11,7 +11,6 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
-	"path/filepath"
 	"strings"
 	"testing"
 
@@ -72,11 +71,11 @@ func TestKubernetesAppliesARevokeToTheNextWatchButNotToAnOpenOne(t *testing.T) {
 	const watchPath = "/api/v1/namespaces/shop/configmaps?watch=true"
 	f := newSharedFixture(t)
 	s, roots := startAPIServer(t, f.user, f.writeKubernetesConfig(f.node, f.cluster.Nodes[1])), x509.NewCertPool()
-	roots.AppendCertsFromPEM([]byte(testutil.ReadFile(t, filepath.Join(s.directory, "apiserver.crt"))))
+	roots.AppendCertsFromPEM([]byte(testutil.ReadFile(t, s.CAFile)))
 	grantID := f.grantAccess(configMapsResource+"/**", "watch")
 	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}}}
 	header := http.Header{"Authorization": {"Bearer " + userToken}}
-	events := bufio.NewScanner(openResponse(t, httpClient, "https://"+s.address+watchPath, header))
+	events := bufio.NewScanner(openResponse(t, httpClient, s.URL+watchPath, header))
 	f.revokeGrant(grantID)
 	s.requireFailure("get --raw "+watchPath, "(Forbidden)", "REVOKED")
 	s.requireSuccess(adminToken, "create configmap created-later --namespace shop")

@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"strconv"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -36,7 +37,15 @@ const checkTimeSlice = 100 * time.Microsecond
 const spareProcessorCount = 2
 
 // coreCount is read before TuneRuntime raises GOMAXPROCS.
-var coreCount = runtime.GOMAXPROCS(0)
+var coreCount = selectCoreCount(runtime.GOMAXPROCS(0), os.Getenv("GRANTD_CORE_COUNT"))
+
+// selectCoreCount lowers availableCount to a pod's CPU request. The Go runtime sees only a CPU limit, and also assumes at least 2.
+func selectCoreCount(availableCount int, request string) int {
+	if requestedCount, err := strconv.Atoi(request); err == nil && requestedCount > 0 {
+		return min(availableCount, max(requestedCount, 2))
+	}
+	return availableCount
+}
 
 // reservedProcessorCount is how many processors TuneRuntime has added for event loops.
 var reservedProcessorCount int

@@ -97,6 +97,8 @@ spec:
         - name: replica
           image: {{ include "grantd.image" . | quote }}
           args: [serve, --config, /etc/grantd/config.json]
+          env:
+            - {name: GRANTD_CORE_COUNT, valueFrom: {resourceFieldRef: {resource: requests.cpu}}}
           ports:
             - {name: grpc, containerPort: 7400}
             - {name: https, containerPort: 7401}
