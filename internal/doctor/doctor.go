@@ -1,6 +1,6 @@
 // Package doctor derives root causes from the statuses of all nodes. It is pure.
 //
-// One fault shows on many nodes: three dead witnesses make all five refuse. The
+// One fault shows on many nodes: too many dead witnesses make every node refuse. The
 // rules therefore run from causes to symptoms, and a node that only reports the
 // lack of a quorum gets no finding of its own once an earlier rule has found a cause.
 package doctor
@@ -59,6 +59,9 @@ type Diagnosis struct {
 	ClusterFormat uint32 `json:"cluster_format"`
 	// ToleratedFailureCount is how many more voters, whichever they are, can fail while the cluster serves. It is nil if it does not serve.
 	ToleratedFailureCount *int `json:"tolerated_failure_count,omitempty"`
+	// Membership is nil if no node reports one.
+	Membership *Membership `json:"membership,omitempty"`
+	Proofs     []Proof     `json:"proofs,omitempty"`
 }
 
 // diagnosisState is the state of one Diagnose.
@@ -111,7 +114,10 @@ func (s *diagnosisState) finishDiagnosis() Diagnosis {
 	s.examineSettings()
 	s.examineServerKeys()
 	s.examineFormat()
+	s.examineZones()
+	s.examineMembership()
 	s.countToleratedFailures()
+	s.Proofs = GroupProofs(s.statuses)
 	slices.SortStableFunc(s.Findings, func(a, b Finding) int { return cmp.Compare(a.Severity, b.Severity) })
 	return s.Diagnosis
 }

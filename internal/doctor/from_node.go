@@ -29,7 +29,7 @@ func DiagnoseFromNode(status *pb.GetStatusResponse, now time.Time) (result NodeD
 	s := newDiagnosisState(input)
 	s.NodeCount = len(status.GetNodes())
 	var lostVoters, oneWayVoters []string
-	voters := listVoters(status)
+	voters := listMembers(status)
 	for _, voter := range voters {
 		if peer := findPeer(status, voter); !peer.GetReachable() {
 			lostVoters = append(lostVoters, voter)

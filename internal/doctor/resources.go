@@ -47,7 +47,7 @@ func (s *diagnosisState) examineResources() {
 // examineReserves reports a node below a reserve as critical, like the alert GrantdResourcesLow.
 func (s *diagnosisState) examineReserves(status *pb.GetStatusResponse) {
 	const (
-		effect   = ", so these nodes refuse new grants with RESOURCES_LOW. All nodes do unless three voters are above their reserves."
+		effect   = ", so these nodes refuse new grants with RESOURCES_LOW. All nodes do unless a quorum of voters is above its reserves."
 		diskStep = "Free space or grow the file system. A replica exits when its disk is full, " +
 			"and a transfer needs room for a second copy of the state."
 	)

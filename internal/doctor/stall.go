@@ -16,7 +16,7 @@ func (s *diagnosisState) examineStalls() {
 		if status.GetReady() && interval != nil && floor.Unix() > 0 && interval.GetEarliest().AsTime().Sub(floor) > maxStallDuration {
 			s.AddFinding(Critical, "log_stalled", status.GetNode(),
 				fmt.Sprintf("These nodes answer checks, but have applied no entry for over %s, so revocations do not reach them.", maxStallDuration),
-				"Writes need three voters whose disks sync. Check the disks first, then the processors and the network.")
+				"Writes need a quorum of voters whose disks sync. Check the disks first, then the processors and the network.")
 		}
 		if status.GetRunningSyncDuration().AsDuration() > maxStallDuration {
 			s.AddFinding(Warning, "disk_stalled", status.GetNode(),

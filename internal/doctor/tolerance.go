@@ -36,6 +36,9 @@ func (s *diagnosisState) countToleratedFailures() {
 		return
 	}
 	voters := listVoters(s.statuses[readyIndex])
+	if s.Membership != nil {
+		voters = s.Membership.Voters
+	}
 	faults := model.FaultModel{VoterCount: len(voters)}
 	usableByVoter := make([]voterSet, len(voters))
 	for index, voter := range voters {

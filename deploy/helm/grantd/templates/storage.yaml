@@ -33,7 +33,10 @@ metadata:
   name: {{ $class }}
   labels: {{ include "grantd.replicaLabels" $ }}
 provisioner: {{ $provisioner }}
-parameters: {{ toJson $.Values.storage.parameters }}
+{{- /* An update with an empty map would count as a change of this immutable field. */}}
+{{- with $.Values.storage.parameters }}
+parameters: {{ toJson . }}
+{{- end }}
 reclaimPolicy: Retain
 allowVolumeExpansion: true
 volumeBindingMode: WaitForFirstConsumer
