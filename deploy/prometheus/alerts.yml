@@ -16,11 +16,14 @@ groups:
         annotations:
           summary: "{{ $labels.job }} has no leader, so writes and revocations fail."
       - alert: GrantdNoFaultTolerance
-        expr: count by (job) (max by (job, node) (grantd_node_has_clock_evidence and grantd_node_is_voter == 1) == 1) == 3
+        # The time needs three witnesses with any number of voters.
+        expr: >-
+          max by (job) (grantd_tolerated_failures and grantd_ready == 1) == 0
+          or count by (job) (max by (job, node) (grantd_node_has_clock_evidence and grantd_node_is_voter == 1) == 1) == 3
         for: 5m
         labels: {severity: critical}
         annotations:
-          summary: "Only three voters of {{ $labels.job }} are reachable and have a clock. One more fault stops it."
+          summary: "One more failure of a voter or its clock stops {{ $labels.job }}."
       - alert: GrantdClusterTimeWrong
         expr: max by (job) (abs(grantd_time_floor_seconds - timestamp(grantd_time_floor_seconds)) and grantd_is_leader == 1) > 10
         for: 1m
@@ -45,6 +48,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has no lease, so each of its checks takes a quorum round."
+      - alert: GrantdMembershipReduced
+        expr: max by (job) (grantd_membership_reduced and grantd_ready == 1) == 1
+        for: 3m
+        labels: {severity: warning}
+        annotations:
+          summary: "Two voters of {{ $labels.job }} are standbys, so the loss of another site stops it."
+      - alert: GrantdConfirmersMissing
+        expr: grantd_confirmers_live < grantd_confirmers_required and on (job, instance) grantd_proof{kind="quorum_round"}
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has too few confirmers, so each of its checks takes a quorum round."
       - alert: GrantdClockUncertain
         expr: grantd_clock_uncertainty_seconds > 0.25
         for: 5m

@@ -61,7 +61,7 @@ tests:
         alertname: GrantdNoFaultTolerance
         exp_alerts:
           - exp_labels: {severity: critical, job: grantd}
-            exp_annotations: {summary: "Only three voters of grantd are reachable and have a clock. One more fault stops it."}
+            exp_annotations: {summary: "One more failure of a voter or its clock stops grantd."}
   - name: GrantdClusterTimeWrong, the floor of a follower does not count
     interval: 1m
     input_series:
@@ -114,6 +114,48 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, job: grantd, instance: a1}
             exp_annotations: {summary: "a1 has no lease, so each of its checks takes a quorum round."}
+  - name: GrantdNoFaultTolerance, a quorum without a spare voter
+    interval: 1m
+    input_series:
+      - {series: 'grantd_ready{job="grantd",instance="a1"}', values: 1x30}
+      - {series: 'grantd_tolerated_failures{job="grantd",instance="a1"}', values: 1x9 0x20}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: GrantdNoFaultTolerance}
+      - eval_time: 20m
+        alertname: GrantdNoFaultTolerance
+        exp_alerts:
+          - exp_labels: {severity: critical, job: grantd}
+            exp_annotations: {summary: "One more failure of a voter or its clock stops grantd."}
+  - name: GrantdMembershipReduced, the membership of a replica that is not ready does not count
+    interval: 1m
+    input_series:
+      - {series: 'grantd_ready{job="grantd",instance="a1"}', values: 1x30}
+      - {series: 'grantd_membership_reduced{job="grantd",instance="a1"}', values: 0x9 1x20}
+      - {series: 'grantd_ready{job="grantd",instance="c1"}', values: 0x30}
+      - {series: 'grantd_membership_reduced{job="grantd",instance="c1"}', values: 1x30}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: GrantdMembershipReduced}
+      - eval_time: 20m
+        alertname: GrantdMembershipReduced
+        exp_alerts:
+          - exp_labels: {severity: warning, job: grantd}
+            exp_annotations: {summary: "Two voters of grantd are standbys, so the loss of another site stops it."}
+  - name: GrantdConfirmersMissing, a replica that uses its lease does not count
+    interval: 1m
+    input_series:
+      - {series: 'grantd_confirmers_live{job="grantd",instance="a1"}', values: 1x9 0x20}
+      - {series: 'grantd_confirmers_required{job="grantd",instance="a1"}', values: 1x30}
+      - {series: 'grantd_proof{job="grantd",instance="a1",kind="quorum_round"}', values: 1x30}
+      - {series: 'grantd_confirmers_live{job="grantd",instance="a2"}', values: 0x30}
+      - {series: 'grantd_confirmers_required{job="grantd",instance="a2"}', values: 1x30}
+      - {series: 'grantd_proof{job="grantd",instance="a2",kind="lease"}', values: 1x30}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: GrantdConfirmersMissing}
+      - eval_time: 20m
+        alertname: GrantdConfirmersMissing
+        exp_alerts:
+          - exp_labels: {severity: warning, job: grantd, instance: a1}
+            exp_annotations: {summary: "a1 has too few confirmers, so each of its checks takes a quorum round."}
   - name: GrantdClockUncertain
     interval: 1m
     input_series:

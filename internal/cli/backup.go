@@ -145,7 +145,7 @@ BACKUP is a backup file, or the directory of "grantd backup follow". The command
 fails if a signature is not that of a present node, or if the archive has later
 entries that it cannot apply.
 
-This is only for the loss of three or more disks. A single node recovers by itself
+This is only for the loss of too many disks. A single node recovers by itself
 from an empty data directory.
 
 The restored cluster accepts only the given certificate, and allows nothing, until

@@ -19,7 +19,7 @@ import (
 )
 
 func newDevCommand() *cobra.Command {
-	command := newGroupCommand("dev", "Run a five-node cluster on this machine and inject faults",
+	command := newGroupCommand("dev", "Run a cluster on this machine and inject faults",
 		newDevUpCommand(), newDevDownCommand(), newDevCredentialsCommand(), newDevAgentCommand(), newDevFaultCommand(), newDevSuperviseCommand())
 	command.PersistentFlags().String("directory", implicitDirectory, "the cluster's `directory` [$GRANTD_DIRECTORY]")
 	return command

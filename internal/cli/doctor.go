@@ -25,15 +25,7 @@ The command changes nothing. It exits with 0 if it finds no problem, and with 1 
 	bindOperands(command)
 	agentAddress := command.Flags().String("agent", "", "examine the agent that serves HTTP at `ADDRESS`, instead of the cluster")
 	newClientCommand(command, func(ctx context.Context, s *session) error {
-		var observations []doctor.Observation
-		for _, report := range collectLoadedStatuses(ctx, s) {
-			observation := doctor.Observation{Node: report.GetName(), Status: report.Status}
-			if report.Err != nil {
-				observation.Err = apierror.From(report.Err)
-			}
-			observations = append(observations, observation)
-		}
-		input := doctor.Input{Observations: observations, Now: time.Now()}
+		input := newDiagnosisInput(collectLoadedStatuses(ctx, s))
 		if tlsConfig := s.cluster.Config.TLSConfig; tlsConfig != nil && len(tlsConfig.Certificates) > 0 {
 			input.CredentialExpiresAt = tlsConfig.Certificates[0].Leaf.NotAfter
 		}
@@ -51,6 +43,18 @@ The command changes nothing. It exits with 0 if it finds no problem, and with 1 
 		command.MarkFlagsMutuallyExclusive("agent", name)
 	}
 	return command
+}
+
+func newDiagnosisInput(reports []admin.StatusReport) doctor.Input {
+	input := doctor.Input{Now: time.Now()}
+	for _, report := range reports {
+		observation := doctor.Observation{Node: report.GetName(), Status: report.Status}
+		if report.Err != nil {
+			observation.Err = apierror.From(report.Err)
+		}
+		input.Observations = append(input.Observations, observation)
+	}
+	return input
 }
 
 // collectLoadedStatuses gives a voter that has just become ready a moment to load its audit archive.
@@ -77,8 +81,8 @@ func (t *table) addDiagnosis(diagnosis doctor.Diagnosis) {
 		summary += " No problem found."
 	}
 	t.addRow(summary)
-	if diagnosis.ToleratedFailureCount != nil {
-		t.addRow(diagnosis.DescribeTolerance())
+	for _, line := range diagnosis.DescribeService() {
+		t.addRow(line)
 	}
 	if diagnosis.ClusterFormat != 0 {
 		t.addRow(fmt.Sprintf("The cluster format is %d.", diagnosis.ClusterFormat))

@@ -29,12 +29,12 @@ Each node gets one self-contained directory to copy to its machine. Nothing is o
 
 --host-clock has no default. Choose "continuous" only if the host's clock or the
 witness keeps running whenever real time does, as on bare metal. Choose "may-freeze"
-for virtual machines: checks then take a quorum round, unless they bring the
-clock of --independent-callers and the machine has a VMClock device.`,
-		Example: `  grantd init --directory prod --host-clock may-freeze \
-    --node a1,east,10.0.1.1 --node a2,east,10.0.1.2 \
-    --node b1,central,10.0.2.1 --node b2,central,10.0.2.2 \
-    --node c1,west,10.0.3.1`,
+for virtual machines. A check then takes a round trip to another site, or with zones
+and --confirmer-count one within its own site.`,
+		Example: `  grantd init --directory prod --host-clock may-freeze --confirmer-count 1 \
+    --node a1,east,10.0.1.1,east-1 --node a2,east,10.0.1.2,east-2 \
+    --node b1,central,10.0.2.1,central-1 --node b2,central,10.0.2.2,central-2 \
+    --node c1,west,10.0.3.1,west-1 --node c2,west,10.0.3.2,west-2`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if err := config.ValidateVoterCount(len(nodeArguments)); err != nil {
@@ -69,9 +69,7 @@ clock of --independent-callers and the machine has a VMClock device.`,
 				nodeStartInstructions,
 				directory,
 			)
-			if spec.IndependentCallers {
-				fmt.Fprintln(output, "independent_callers takes effect only on a node with a VMClock device or saved_mark_beyond_restore.")
-			}
+			fmt.Fprintf(output, "\n%s\n", strings.Join(spec.DescribeCosts(), "\n"))
 			return nil
 		},
 	}

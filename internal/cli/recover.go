@@ -19,7 +19,7 @@ import (
 )
 
 func newRecoverCommand() *cobra.Command {
-	return newGroupCommand("recover", "Recover a cluster after a long outage, the loss of three or more disks, or a restore",
+	return newGroupCommand("recover", "Recover a cluster after a long outage, the loss of too many disks, or a restore",
 		newConfirmDisksCommand(),
 		newApplyLogCommand(),
 		newAcceptDataLossCommand(),
@@ -57,8 +57,8 @@ then loses only the writes after the archive's end. It is safe to run again.`,
 func newAcceptDataLossCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "accept-data-loss [--output PREFIX]",
-		Short: "Let a cold start proceed although three or more disks are old, empty or unverified",
-		Long: `Let a cold start proceed although three or more disks are old, empty or unverified.
+		Short: "Let a cold start proceed although too many disks are old, empty or unverified",
+		Long: `Let a cold start proceed although too many disks are old, empty or unverified.
 
 Acknowledged writes may be lost, revocations of grants, roles and certificates
 among them. So no existing credential can accept the loss: --output issues a
@@ -176,7 +176,7 @@ A new cluster needs it once, because its disks equal those of a cluster that was
 provisioned again. Never let provisioning run the command on every start.
 
 A false confirmation revives revoked grants. If a snapshot was restored, or you
-cannot tell, start all five voters, and run "grantd recover accept-data-loss" if
+cannot tell, start all voters, and run "grantd recover accept-data-loss" if
 they still wait.
 
 Wrong witnesses also look like a long outage, so the command fails if three are

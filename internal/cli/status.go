@@ -40,6 +40,12 @@ With --json, print the status of one replica: the first to answer, or --node.`,
 		}
 		t := s.newTable()
 		t.addStatusRows(reports)
+		diagnosis := doctor.Diagnose(newDiagnosisInput(reports))
+		if s.isSingleNode {
+			// One status does not show what the cluster tolerates.
+			diagnosis = doctor.Diagnosis{Proofs: diagnosis.Proofs}
+		}
+		t.addParagraph(diagnosis.DescribeService())
 		if err := t.flushRows(); err != nil || slices.ContainsFunc(reports, func(r admin.StatusReport) bool { return r.Err == nil }) {
 			return err
 		}
@@ -49,12 +55,13 @@ With --json, print the status of one replica: the first to answer, or --node.`,
 
 func (t *table) addStatusRows(reports []admin.StatusReport) {
 	slices.SortFunc(reports, func(a, b admin.StatusReport) int { return strings.Compare(a.GetName(), b.GetName()) })
-	t.addRow("NODE", "SITE", "PHASE", "READY", "LEADER", "TERM", "APPLIED", "RELEASED", "LEASE", "UNCERTAINTY", "GRANTS", "FORMAT")
+	t.addRow("NODE", "SITE", "PHASE", "READY", "LEADER", "TERM", "APPLIED", "RELEASED", "LEASE", "UNCERTAINTY", "GRANTS", "FORMAT",
+		"ZONE", "PROOF", "CONFIRMERS")
 	var notes []string
 	for _, report := range reports {
 		status := report.Status
 		if status == nil {
-			t.addRow(report.GetName(), report.Site, "unknown", "no", "", "", "", "", "", "", "", "")
+			t.addRow(report.GetName(), report.Site, "unknown", "no", "", "", "", "", "", "", "", "", "", "", "")
 		} else {
 			var uncertainty time.Duration
 			if interval := status.GetInterval(); interval != nil {
@@ -63,21 +70,38 @@ func (t *table) addStatusRows(reports []admin.StatusReport) {
 			t.addRow(report.GetName(), status.GetSite(), status.GetPhase(), formatBool(status.GetReady()), status.GetLeader(),
 				formatIndex(status.GetTerm()), formatIndex(status.GetAppliedIndex()), formatIndex(status.GetReleasedIndex()),
 				formatDuration(status.GetLeaseRemaining().AsDuration()), formatDuration(uncertainty), formatGrantCount(status),
-				fmt.Sprint(doctor.GetClusterFormat(status)))
+				fmt.Sprint(doctor.GetClusterFormat(status)), status.GetProof().GetZone(), doctor.FormatProofKind(status), formatConfirmers(status))
 		}
 		for _, note := range listStatusNotes(report) {
 			notes = append(notes, report.GetName()+": "+note)
 		}
 	}
-	if len(notes) > 0 {
+	t.addParagraph(notes)
+}
+
+func (t *table) addParagraph(lines []string) {
+	if len(lines) > 0 {
 		t.addRow()
 	}
-	for _, note := range notes {
-		t.addRow(note)
+	for _, line := range lines {
+		t.addRow(line)
 	}
 }
 
-// listNotes returns what an operator needs to know beyond the node's row.
+// formatConfirmers names the node's confirmers, with the state of each that does not count.
+func formatConfirmers(status *pb.GetStatusResponse) string {
+	var names []string
+	for _, confirmer := range status.GetProof().GetConfirmers() {
+		name := confirmer.GetNode()
+		if confirmer.GetState() != pb.ConfirmerStatus_LIVE {
+			name += "(" + strings.ToLower(confirmer.GetState().String()) + ")"
+		}
+		names = append(names, name)
+	}
+	return strings.Join(names, ",")
+}
+
+// listStatusNotes returns what an operator needs to know beyond the node's row.
 func listStatusNotes(r admin.StatusReport) (notes []string) {
 	if r.Err != nil {
 		return []string{client.AsError(r.Err).Error()}

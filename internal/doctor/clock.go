@@ -150,7 +150,7 @@ func (s *diagnosisState) examineClusterTime() {
 				"freeze_detected",
 				status.GetNode(),
 				`The machine was frozen although its host_clock is "continuous". Checks just after that may have missed a revoke.`,
-				`Set host_clock to "may-freeze" in its config.json, and restart the replica. Among five voters, wait until four are ready: `+
+				`Set host_clock to "may-freeze" in its config.json, and restart the replica. Among five voters, wait until four voters are ready: `+
 					"with three, that change can stop the cluster until a fourth returns or you run `grantd recover confirm-disks`.",
 			)
 		}

@@ -28,6 +28,19 @@ func (d Diagnosis) DescribeTolerance() string {
 	}
 }
 
+// DescribeService returns lines about the quorum, the tolerated failures and the proofs, as far as they are known.
+func (d Diagnosis) DescribeService() (lines []string) {
+	if d.Membership != nil {
+		lines = append(lines, d.Membership.String()+" "+d.DescribeTolerance())
+	} else if d.ToleratedFailureCount != nil {
+		lines = append(lines, d.DescribeTolerance())
+	}
+	for _, proof := range d.Proofs {
+		lines = append(lines, proof.String())
+	}
+	return lines
+}
+
 // countToleratedFailures sets ToleratedFailureCount. The cluster serves while some voter that is ready has a quorum of
 // usable voters. In a partial partition it matters which voters fail, so the count is that of the worst combination.
 func (s *diagnosisState) countToleratedFailures() {

@@ -151,7 +151,7 @@ func (k *kubelet) runContainers(ctx context.Context, p pod) (err error) {
 		defer func() {
 			_ = wait.Sleep(k.t.Context(), time.Duration(c.Lifecycle.PreStop.Sleep.Seconds)*time.Second)
 			if err = errors.Join(err, stopContainer(command)); err != nil || k.t.Failed() {
-				k.t.Logf("%s/%s:\n%s", p.Metadata.Name, c.Name, output)
+				k.t.Logf("%s/%s ended with %v:\n%s", p.Metadata.Name, c.Name, err, output)
 			}
 		}()
 		for ctx.Err() == nil && !k.runProbe(p, c, c.StartupProbe) {

@@ -15,6 +15,7 @@ import (
 	"polaris.example/grantd/client"
 	"polaris.example/grantd/internal/agent"
 	"polaris.example/grantd/internal/base/testutil"
+	"polaris.example/grantd/internal/config"
 	"polaris.example/grantd/test/harness"
 )
 
@@ -37,7 +38,7 @@ type release struct {
 	deploymentDirectory string
 }
 
-func TestReleaseServesThroughUpdatesAndRefusesLostVolumes(t *testing.T) {
+func TestReleaseServesThroughUpdatesAndRecoversFromLostVolumes(t *testing.T) {
 	harness.RunInParallel(t)
 	addressPrefix := fmt.Sprintf("127.%d.%d.1", 1+rand.N(250), rand.N(250))
 	r := &release{startKubelet(startControlPlane(t), addressPrefix), t.TempDir()}
@@ -64,7 +65,10 @@ func TestReleaseServesThroughUpdatesAndRefusesLostVolumes(t *testing.T) {
 		testutil.RequireEqual(t, fmt.Sprint("zone of pod ", index), r.getMachine(index)[:1], string(zone))
 		r.waitForCommand("check user:alice read reports/q1 --node grantd-" + fmt.Sprint(index))
 	}
+	backupDirectory := t.TempDir()
+	r.waitForCommand("backup create", filepath.Join(backupDirectory, "grantd.backup"))
 	r.reinstallWithoutVolumes()
+	r.restoreBackup(backupDirectory)
 }
 
 func (r *release) getEndpoint(ordinal int) string {
@@ -172,10 +176,7 @@ func (r *release) replaceVolume() {
 }
 
 func (r *release) reinstallWithoutVolumes() {
-	r.requireCommand("helm uninstall grantd --namespace grantd")
-	testutil.RequireEqual(r.t, "number of kept claims", len(strings.Fields(r.requireCommand("kubectl get pvc --namespace grantd --output name"))), 7)
-	r.requireCommand("kubectl delete pvc --all --namespace grantd")
-	harness.RequireNoError(r.t, os.RemoveAll(filepath.Join(r.directory, "claims")))
+	r.deleteReleaseAndVolumes()
 	result := harness.RunCommand(r.t, "helm-values", "--new-cluster", "--directory", r.deploymentDirectory)
 	testutil.RequireEqual(r.t, "refusal of --new-cluster", strings.Contains(result.Stderr, "already founded"), true)
 
@@ -188,4 +189,34 @@ func (r *release) reinstallWithoutVolumes() {
 	})
 	result = harness.RunCommand(r.t, "recover", "confirm-disks", "--directory", r.deploymentDirectory)
 	testutil.RequireEqual(r.t, "exit code of confirm-disks", result.ExitCode, 2)
+}
+
+func (r *release) restoreBackup(directory string) {
+	prefix := filepath.Join(directory, "recovery")
+	credentials := []string{"--cert-file", prefix + ".crt", "--key-file", prefix + ".key"}
+	r.waitForCommand("certificate issue --subject user:recovery --output", prefix)
+	r.requireCommand("kubectl create secret generic backup --namespace grantd --from-file", directory)
+	r.deleteReleaseAndVolumes()
+	r.applyChart(exportValues(r.t, r.deploymentDirectory), "--set=recovery.volume.secret.secretName=backup",
+		"--set=recovery.args={backup,restore,/recovery/grantd.backup,--cluster-id=restored,--admin-cert-file=/recovery/recovery.crt}")
+	r.waitForCommand("recover accept-data-loss", credentials...)
+	r.waitForCommand("recover accept-grants --without-replay --reason recovery", credentials...)
+	r.waitForRollout()
+
+	harness.RequireNoError(r.t, config.UpdateFile(filepath.Join(r.deploymentDirectory, "template.json"), func(template *config.Config) error {
+		template.ClusterID = "restored"
+		return nil
+	}))
+	r.waitForCommand("node add grantd-6 --site a --zone host-6 --host " + r.getEndpoint(6))
+	r.applyChart(exportValues(r.t, r.deploymentDirectory))
+	// The update reaches the third pod only after the check replica and a voter without the recovery container are ready.
+	r.requireCommand("kubectl wait --namespace grantd --timeout 90s statefulset/grantd --for jsonpath={.status.updatedReplicas}=3")
+	r.waitForCommand("check user:alice read reports/q1 --node grantd-5")
+}
+
+func (r *release) deleteReleaseAndVolumes() {
+	r.requireCommand("helm uninstall grantd --namespace grantd")
+	testutil.RequireEqual(r.t, "number of kept claims", len(strings.Fields(r.requireCommand("kubectl get pvc --namespace grantd --output name"))), 7)
+	r.requireCommand("kubectl delete pvc --all --namespace grantd")
+	harness.RequireNoError(r.t, os.RemoveAll(filepath.Join(r.directory, "claims")))
 }

@@ -83,5 +83,11 @@ monitoring:
   clientSecretName: ""
   labels: {}
 
+# A command of grantd that runs in each voter's pod before its replica starts, such as `backup restore`.
+recovery:
+  args: []
+  # The source of the volume at /recovery, which all voters must be able to read. For example: {persistentVolumeClaim: {claimName: backup}}
+  volume: {}
+
 # Required: the output of `grantd helm-values`.
 deployment: {}

@@ -206,6 +206,7 @@ func (t *ClusterTarget) SampleServers(ctx context.Context) []ServerSample {
 			samples[i].Name, samples[i].Site = node.Name, node.Site
 			if status, err := t.statusClients[i].GetStatus(ctx); err == nil {
 				samples[i].LeaseCheckCount, samples[i].QuorumCheckCount = status.GetLeaseCheckCount(), status.GetQuorumCheckCount()
+				samples[i].ConfirmedCheckCount = status.GetConfirmedCheckCount()
 			}
 		})
 	}

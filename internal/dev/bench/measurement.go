@@ -46,8 +46,9 @@ type Measurement struct {
 
 // ServerUsage is zero for what the target cannot sample.
 type ServerUsage struct {
-	// LeaseShare is the fraction of decided checks that needed no quorum round.
-	LeaseShare float64 `json:"lease_share"`
+	// LeaseShare and ConfirmedShare are the fractions of decided checks with those proofs. The rest took a quorum round.
+	LeaseShare     float64 `json:"lease_share"`
+	ConfirmedShare float64 `json:"confirmed_share"`
 	// CPUPerCheck divides all CPU time of the servers, including that for writes, by the checks sent.
 	CPUPerCheck float64 `json:"cpu_per_check_us"`
 	// PeakRSS is that of the largest server since it started.
@@ -127,6 +128,7 @@ func (l *loadRecord) summarizeLoad() *Measurement {
 		lateness.addHistogram(&meter.lateness)
 		total.cpuTime += servers.cpuTime
 		total.leaseCheckCount += servers.leaseCheckCount
+		total.confirmedCheckCount += servers.confirmedCheckCount
 		total.quorumCheckCount += servers.quorumCheckCount
 		total.peakResidentBytes = max(total.peakResidentBytes, servers.peakResidentBytes)
 	}
@@ -188,9 +190,10 @@ func newSiteMeasurement(meter *siteMeter, servers *siteUsage) SiteMeasurement {
 
 func (u *siteUsage) summarizeUsage(checkCount uint64) ServerUsage {
 	return ServerUsage{
-		LeaseShare:  computeRatio(u.leaseCheckCount, u.leaseCheckCount+u.quorumCheckCount),
-		CPUPerCheck: computeRatio(uint64(u.cpuTime.Microseconds()), checkCount),
-		PeakRSS:     computeRatio(u.peakResidentBytes, mebibyte),
+		LeaseShare:     computeRatio(u.leaseCheckCount, u.leaseCheckCount+u.confirmedCheckCount+u.quorumCheckCount),
+		ConfirmedShare: computeRatio(u.confirmedCheckCount, u.leaseCheckCount+u.confirmedCheckCount+u.quorumCheckCount),
+		CPUPerCheck:    computeRatio(uint64(u.cpuTime.Microseconds()), checkCount),
+		PeakRSS:        computeRatio(u.peakResidentBytes, mebibyte),
 	}
 }
 

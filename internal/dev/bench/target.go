@@ -64,8 +64,8 @@ type Writer interface {
 
 // ServerSample holds the counters of one server process. A restart resets them, and unknown ones are zero.
 type ServerSample struct {
-	Name, Site                        string
-	CPUTime                           time.Duration
-	ResidentBytes, PeakResidentBytes  uint64
-	LeaseCheckCount, QuorumCheckCount uint64
+	Name, Site                                             string
+	CPUTime                                                time.Duration
+	ResidentBytes, PeakResidentBytes                       uint64
+	LeaseCheckCount, ConfirmedCheckCount, QuorumCheckCount uint64
 }

@@ -37,10 +37,10 @@ func (r *Result) WriteText(output io.Writer) error {
 		writeRow("starts of moved hosts", site.HostStarts)
 		writeRow("revoke of many descendants", site.CascadeRevokes)
 	}
-	fmt.Fprintln(w, "\nSITE\tWORST 1 S P99 MS\tLONGEST OUTAGE MS\tLEASE PATH\tCPU µS/CHECK\tPEAK RSS MIB")
+	fmt.Fprintln(w, "\nSITE\tWORST 1 S P99 MS\tLONGEST OUTAGE MS\tLEASE PATH\tCONFIRMED\tCPU µS/CHECK\tPEAK RSS MIB")
 	for _, site := range r.Sites {
-		fmt.Fprintf(w, "%s\t%.2f\t%.0f\t%.2f%%\t%.1f\t%.0f\n",
-			site.Site, site.WorstSecondP99, site.LongestOutage, 100*site.LeaseShare, site.CPUPerCheck, site.PeakRSS)
+		fmt.Fprintf(w, "%s\t%.2f\t%.0f\t%.2f%%\t%.2f%%\t%.1f\t%.0f\n",
+			site.Site, site.WorstSecondP99, site.LongestOutage, 100*site.LeaseShare, 100*site.ConfirmedShare, site.CPUPerCheck, site.PeakRSS)
 	}
 	if len(r.Saturation) > 0 {
 		fmt.Fprintln(w, "\nINTERFACE\tCHECKS/S WITH P99 UNDER 10 MS")

@@ -18,6 +18,7 @@ const statusTimeout = 500 * time.Millisecond
 type siteUsage struct {
 	cpuTime                           time.Duration
 	leaseCheckCount, quorumCheckCount uint64
+	confirmedCheckCount               uint64
 	peakResidentBytes                 uint64
 	// residentBytes holds the largest server's RSS at the end of each second.
 	residentBytes []uint64
@@ -63,6 +64,7 @@ func (d *Driver) sampleUsage(ctx context.Context, w window) usage {
 			}
 			site.cpuTime += advanceCounter(&last.CPUTime, sample.CPUTime)
 			site.leaseCheckCount += advanceCounter(&last.LeaseCheckCount, sample.LeaseCheckCount)
+			site.confirmedCheckCount += advanceCounter(&last.ConfirmedCheckCount, sample.ConfirmedCheckCount)
 			site.quorumCheckCount += advanceCounter(&last.QuorumCheckCount, sample.QuorumCheckCount)
 			site.peakResidentBytes = max(site.peakResidentBytes, sample.PeakResidentBytes)
 			site.residentBytes[second-1] = max(site.residentBytes[second-1], sample.ResidentBytes)

@@ -3,6 +3,7 @@ package console
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
@@ -28,7 +29,9 @@ type bar struct {
 // nodeRow is what the serving replica knows about one node.
 type nodeRow struct {
 	*pb.NodeStatus
-	IsLeader bool
+	IsLeader, IsStandby bool
+	// Zone and Proof are empty if the node gave no status.
+	Zone, Proof string
 	// Health is "healthy", "unknown" or a doctor.Severity, and a class in the style sheet.
 	Health string
 	// Clock is nil without live evidence.
@@ -124,8 +127,11 @@ func newClusterView(status *pb.GetStatusResponse) clusterView {
 	view.NodeDiagnosis = doctor.DiagnoseFromNode(status, time.Now())
 	for _, node := range status.GetNodes() {
 		name := node.GetNode().GetName()
+		own := findStatus(status, name)
 		view.Nodes = append(view.Nodes, nodeRow{
-			NodeStatus: node, IsLeader: name == status.GetLeader(), Health: getHealth(view.Diagnosis, status, name),
+			IsStandby: view.Membership != nil && slices.Contains(view.Membership.StandbyVoters, name),
+			Zone:      own.GetProof().GetZone(), Proof: strings.ReplaceAll(doctor.FormatProofKind(own), "_", " "),
+			NodeStatus: node, IsLeader: name == status.GetLeader(), Health: getHealth(view.Diagnosis, own, name),
 			Clock: clockAxis.newBar(node.GetInterval(), status.GetInterval()), Lag: highestIndex - getAppliedIndex(node),
 		})
 		if node.GetReachable() && !node.GetRepliesMissing() {
@@ -136,19 +142,28 @@ func newClusterView(status *pb.GetStatusResponse) clusterView {
 }
 
 // getHealth calls a node healthy only if its own status says so.
-func getHealth(diagnosis doctor.Diagnosis, status *pb.GetStatusResponse, node string) string {
+func getHealth(diagnosis doctor.Diagnosis, own *pb.GetStatusResponse, node string) string {
 	for _, finding := range diagnosis.Findings {
 		if slices.Contains(finding.Nodes, node) {
 			return string(finding.Severity)
 		}
 	}
-	answers := append([]*pb.GetStatusResponse{status}, status.GetPeerStatuses()...)
-	switch index := slices.IndexFunc(answers, func(answer *pb.GetStatusResponse) bool { return answer.GetNode() == node }); {
-	case index < 0:
+	switch {
+	case own == nil:
 		return "unknown"
-	case answers[index].GetReady():
+	case own.GetReady():
 		return "healthy"
 	default:
 		return string(doctor.Critical)
 	}
+}
+
+// findStatus returns the status of node among status and its peer_statuses, or nil.
+func findStatus(status *pb.GetStatusResponse, node string) *pb.GetStatusResponse {
+	for _, answer := range append([]*pb.GetStatusResponse{status}, status.GetPeerStatuses()...) {
+		if answer.GetNode() == node {
+			return answer
+		}
+	}
+	return nil
 }

@@ -11,9 +11,9 @@ import (
 
 // DescribeCosts returns lines that say what the cluster will tolerate, what its checks will cost, and how to lower that cost.
 func (s Spec) DescribeCosts() []string {
-	lines := []string{"It tolerates the failure of any 2 voters, or of one site. A few seconds later, it tolerates 1 more."}
+	lines := []string{"The cluster tolerates the failure of any 2 voters, or of one site. A few seconds later, it tolerates 1 more."}
 	if len(s.Voters) < model.MaxVoterCount {
-		lines = []string{"It tolerates the failure of any 2 voters, or of one site. With a sixth voter, it would then tolerate 1 more."}
+		lines = []string{"The cluster tolerates the failure of any 2 voters, or of one site. With a sixth voter, it would then tolerate 1 more."}
 	}
 	if s.HostClock == config.HostClockContinuous {
 		return append(lines, "Checks use a lease, without a round trip. You have declared that no node's machine is ever paused.")

@@ -77,7 +77,7 @@ func (d Deployment) ExportHelmValues(release string, foundingDeadline time.Time)
 	return values, nil
 }
 
-// exportHelmNode takes the nodes, the trust record and the authorities from the deployment, because commands keep those current.
+// exportHelmNode takes what all nodes share from the template and the deployment, because only those are kept current.
 func (d Deployment) exportHelmNode(name string, template *config.Config) (HelmNode, error) {
 	node := HelmNode{Config: config.Config{MaxClockUncertainty: config.Duration(config.DefaultMaxClockUncertainty)}, Files: map[string]string{}}
 	entry, found := template.FindNode(name)
@@ -90,9 +90,7 @@ func (d Deployment) exportHelmNode(name string, template *config.Config) (HelmNo
 	if err := config.ReadJSON(d.GetConfigPath(name), &node.Config); err != nil {
 		return node, err
 	}
-	if node.Config.ClusterID == template.ClusterID {
-		node.Config.Nodes, node.Config.TrustRecord = template.Nodes, template.TrustRecord
-	}
+	node.Config.ClusterID, node.Config.Nodes, node.Config.TrustRecord = template.ClusterID, template.Nodes, template.TrustRecord
 	for _, fileName := range credentialFileNames {
 		path := filepath.Join(d.GetNodeDirectory(name), fileName)
 		if fileName == caCertFileName {

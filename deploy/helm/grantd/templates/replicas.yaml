@@ -1,4 +1,11 @@
 {{- $nodeFiles := include "grantd.nodeFiles" . }}
+{{- /* A recovery starts no pod after the last voter. */}}
+{{- $podCount := 0 }}
+{{- range $ordinal, $node := .Values.deployment.nodes }}
+  {{- range $node.config.nodes }}
+    {{- if and (eq .name $node.config.node) (or .voter (not $.Values.recovery.args)) }}{{ $podCount = add1 $ordinal }}{{ end }}
+  {{- end }}
+{{- end }}
 apiVersion: v1
 kind: Secret
 metadata:
@@ -42,7 +49,7 @@ metadata:
   labels: {{ include "grantd.replicaLabels" . }}
 spec:
   serviceName: {{ .Release.Name }}
-  replicas: {{ len .Values.deployment.nodes }}
+  replicas: {{ $podCount }}
   # No replica becomes ready alone.
   podManagementPolicy: Parallel
   minReadySeconds: 5
@@ -84,6 +91,18 @@ spec:
             - {name: all-nodes, mountPath: /etc/grantd-nodes, readOnly: true}
             - {name: node, mountPath: /etc/grantd}
             - {name: state, mountPath: /var/lib/grantd}
+        {{- if .Values.recovery.args }}
+        - name: recovery
+          image: {{ include "grantd.image" . | quote }}
+          args: {{ append .Values.recovery.args "--config=/etc/grantd/config.json" | toJson }}
+          resources: {{ toJson .Values.resources }}
+          securityContext: { {{- include "grantd.containerSecurity" . -}} }
+          volumeMounts:
+            - {name: node, mountPath: /etc/grantd}
+            - {name: state, mountPath: /var/lib/grantd}
+            - {name: temporary, mountPath: /tmp}
+            - {name: recovery, mountPath: /recovery, readOnly: true}
+        {{- end }}
         - name: witness
           image: {{ include "grantd.image" . | quote }}
           restartPolicy: Always
@@ -132,6 +151,9 @@ spec:
         - {name: all-nodes, secret: {secretName: {{ .Release.Name }}-nodes}}
         - {name: node, emptyDir: {medium: Memory}}
         - {name: temporary, emptyDir: {}}
+        {{- if .Values.recovery.args }}
+        - {{ merge (dict "name" "recovery") .Values.recovery.volume | toJson }}
+        {{- end }}
         {{- range $index, $name := .Values.secretNames }}
         - {name: secret-{{ $index }}, secret: {secretName: {{ quote $name }}}}
         {{- end }}
