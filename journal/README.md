@@ -105,6 +105,7 @@ The [glossary](../docs/glossary.md) defines the terms. An entry's figures, names
 |  | [audit-archive](decisions/audit-archive.md) | How do 3 billion audit records stay searchable, and how is a flood kept from evicting them? |
 |  | [audit-membership-history](decisions/audit-membership-history.md) | How does an audit search judge membership as of each event? |
 |  | [sign-in](decisions/sign-in.md) | How are tokens verified without the wall clock? |
+|  | [helm-chart](decisions/helm-chart.md) | How does a chart pin nodes to zones, restart them in turn, and found a cluster only once? |
 |  | [console](decisions/console.md) | How does the console work without authority or state of its own? |
 |  | [cluster-page-peer-statuses](decisions/cluster-page-peer-statuses.md) | How do the Cluster page and `doctor` reach the same diagnosis? |
 |  | [import](decisions/import.md) | How does an interrupted import resume without duplicates? |
@@ -146,3 +147,4 @@ The [glossary](../docs/glossary.md) defines the terms. An entry's figures, names
 |  | [polaris-0.3.0-and-0.4.0](measurements/polaris-0.3.0-and-0.4.0.md) | Is version 0.4.0 slower than 0.3.0? |
 |  | [clock-settings](measurements/clock-settings.md) | What does `may-freeze` cost against `continuous` at full size? |
 |  | [vm-workloads](measurements/vm-workloads.md) | What do `polaris-vm` and `global` measure at a small scale? |
+|  | [polaris-before-six-voters](measurements/polaris-before-six-voters.md) | Did the first changes after 0.4.0 slow `polaris`? |

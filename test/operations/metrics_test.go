@@ -50,8 +50,9 @@ func listDashboardQueries(t *testing.T) (queries []dashboardQuery) {
 }
 
 func TestDashboardAlertsAndDocsNameTheMetricsOfALiveReplica(t *testing.T) {
-	cluster := harness.StartCluster(t, devcluster.Options{})
+	cluster := harness.StartCluster(t, devcluster.Options{MayFreeze: true, ConfirmerCount: 1})
 	t.Setenv("GRANTD_DIRECTORY", cluster.Directory)
+	waitForOutput(t, "use a confirmation", "status", "--node", "a1")
 	// Some series exist only after a write or an error, or while the replica is ready or is not.
 	issueGrant(t, "user:alice", "--ttl", "1h", "--node", "a1")
 	exposition := scrapeMetrics(t, cluster, cluster.Nodes[0])
