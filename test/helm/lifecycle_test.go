@@ -32,6 +32,18 @@ agent:
   daemonSet: {enabled: true, namespace: agents, nodeSelector: {kubernetes.io/hostname: c-0}}
 `
 
+const backupVolume = `
+apiVersion: v1
+kind: PersistentVolume
+metadata: {name: backup}
+spec: {accessModes: [ReadOnlyMany], capacity: {storage: 1Gi}, csi: {driver: csi.example, volumeHandle: backup}}
+---
+apiVersion: v1
+kind: PersistentVolumeClaim
+metadata: {name: backup}
+spec: {accessModes: [ReadOnlyMany], resources: {requests: {storage: 1Gi}}}
+`
+
 // release is the installation of docs/containers.md.
 type release struct {
 	*kubelet
@@ -195,9 +207,10 @@ func (r *release) restoreBackup(directory string) {
 	prefix := filepath.Join(directory, "recovery")
 	credentials := []string{"--cert-file", prefix + ".crt", "--key-file", prefix + ".key"}
 	r.waitForCommand("certificate issue --subject user:recovery --output", prefix)
-	r.requireCommand("kubectl create secret generic backup --namespace grantd --from-file", directory)
 	r.deleteReleaseAndVolumes()
-	r.applyChart(exportValues(r.t, r.deploymentDirectory), "--set=recovery.volume.secret.secretName=backup",
+	r.requireCommand("kubectl create --namespace grantd --filename", writeTemporaryFile(r.t, backupVolume))
+	harness.RequireNoError(r.t, os.CopyFS(filepath.Join(r.directory, "claims/backup"), os.DirFS(directory)))
+	r.applyChart(exportValues(r.t, r.deploymentDirectory), "--set=recovery.volume.persistentVolumeClaim.claimName=backup",
 		"--set=recovery.args={backup,restore,/recovery/grantd.backup,--cluster-id=restored,--admin-cert-file=/recovery/recovery.crt}")
 	r.waitForCommand("recover accept-data-loss", credentials...)
 	r.waitForCommand("recover accept-grants --without-replay --reason recovery", credentials...)
