@@ -46,7 +46,8 @@ func validateServiceAccountIssuers(issuers []ServiceAccountIssuer) error {
 		if issuer.MaxKeyAge != 0 && issuer.MaxKeyAge < Duration(DefaultMaxKeyAge) {
 			problems = append(problems, fmt.Errorf("%s.max_key_age is %s, expected at least %s", field, issuer.MaxKeyAge, DefaultMaxKeyAge))
 		}
-		if prefix := issuer.SubjectPrefix; prefix != "" && (!strings.HasPrefix(prefix, ServiceAccountNamespace) || !strings.HasSuffix(prefix, ":")) {
+		if prefix := issuer.SubjectPrefix; prefix != "" &&
+			(!strings.HasPrefix(prefix, ServiceAccountNamespace) || !strings.HasSuffix(prefix, ":")) {
 			problems = append(problems,
 				fmt.Errorf(`%s.subject_prefix is %q, expected one that starts with %q and ends in ":"`, field, prefix, ServiceAccountNamespace))
 		}

@@ -37,4 +37,4 @@ The token of a deleted pod stays valid until it expires.
 `test/helm` runs the real control plane. One run made 52,520 checks through two agents and 2,626 writes during a rolling update, a drain and the loss of a volume. None failed or was wrong.
 It found one bug that `helm lint` and a first installation miss: `parameters: {}` in a StorageClass made every upgrade fail, because server-side apply takes it for a change of an immutable field.
 
-No real kubelet ran, because the test machine has no container runtime.
+No real kubelet was tried. It needs a container runtime, and changes kernel settings of the whole machine.

@@ -51,8 +51,8 @@ func StartAPIServer(t testing.TB, tokenLines string, flags ...string) APIServer 
 	}
 	StartProgram(t, "kube-apiserver", s.Directory, append(flags,
 		"--token-auth-file", "tokens.csv", "--etcd-servers", etcdURL, "--cert-dir", s.Directory,
-		"--bind-address", "127.0.0.1", "--advertise-address", "127.0.0.1", "--secure-port", fmt.Sprint(port), "--endpoint-reconciler-type", "none",
-		"--service-cluster-ip-range", "10.0.0.0/24", "--service-account-issuer", s.URL,
+		"--bind-address", "127.0.0.1", "--advertise-address", "127.0.0.1", "--secure-port", fmt.Sprint(port),
+		"--endpoint-reconciler-type", "none", "--service-cluster-ip-range", "10.0.0.0/24", "--service-account-issuer", s.URL,
 		"--service-account-key-file", "accounts.key", "--service-account-signing-key-file", "accounts.key")...)
 	WaitUntil(t, func() error {
 		if output, err := exec.Command("kubectl", "get", "--raw", "/readyz", "--kubeconfig", s.Kubeconfig).CombinedOutput(); err != nil {

@@ -28,7 +28,10 @@ func writeTemporaryFile(t *testing.T, content string) string {
 
 // exportValues returns the flag of helm with the output of helm-values.
 func exportValues(t *testing.T, directory string, flags ...string) string {
-	return "--values=" + writeTemporaryFile(t, harness.RequireCommand(t, append([]string{"helm-values", "--directory", directory}, flags...)...))
+	return "--values=" + writeTemporaryFile(
+		t,
+		harness.RequireCommand(t, append([]string{"helm-values", "--directory", directory}, flags...)...),
+	)
 }
 
 func TestChartRendersOneOfThreeRegions(t *testing.T) {
@@ -55,8 +58,12 @@ func TestChartRendersOneOfThreeRegions(t *testing.T) {
 	p.requireFailure("grantd helm-values", render, "--set=confirmerCount=0")
 	p.requireFailure(`expected its pod's name "west-0"`, "helm template west", chart, requiredValues, values, "--set=confirmerCount=0")
 
-	manifests := p.requireCommand(render, values, "--set=confirmerCount=1,availabilityZoneField=zone,secretNames={scim},image.pullSecrets={pull}",
-		"--set=nodeServices.enabled=true,nodeServices.annotations.hostname=NODE_NAME.grantd.example")
+	manifests := p.requireCommand(
+		render,
+		values,
+		"--set=confirmerCount=1,availabilityZoneField=zone,secretNames={scim},image.pullSecrets={pull}",
+		"--set=nodeServices.enabled=true,nodeServices.annotations.hostname=NODE_NAME.grantd.example",
+	)
 	p.requireCommand("kubectl label namespace default pod-security.kubernetes.io/warn=restricted")
 	p.requireCommand("kubectl apply --validate=strict --warnings-as-errors --filename", writeTemporaryFile(t, manifests))
 	testutil.RequireEqual(t, "zones", p.requireCommand("kubectl get storageclasses --output jsonpath={..values[0]}"), "zone-0 zone-1")

@@ -38,7 +38,10 @@ type controlPlane struct {
 
 // startControlPlane creates the restricted namespaces grantd and shop, and the machines a-0 to c-3 in the availability zones a to c.
 func startControlPlane(t *testing.T) *controlPlane {
-	p := &controlPlane{t: t, APIServer: harness.StartAPIServer(t, "", "--authorization-mode=RBAC", "--disable-admission-plugins=TaintNodesByCondition")}
+	p := &controlPlane{
+		t:         t,
+		APIServer: harness.StartAPIServer(t, "", "--authorization-mode=RBAC", "--disable-admission-plugins=TaintNodesByCondition"),
+	}
 	var err error
 	p.httpClient, err = oidc.NewHTTPClient(p.CAFile)
 	harness.RequireNoError(t, err)
@@ -49,7 +52,10 @@ func startControlPlane(t *testing.T) *controlPlane {
 			"serviceaccount,root-ca-cert-publisher,persistentvolume-binder,pvc-protection")...)
 	for name, level := range map[string]string{"grantd": "restricted", "shop": "restricted", "agents": "privileged"} {
 		labels := object{"pod-security.kubernetes.io/enforce": level, "pod-security.kubernetes.io/warn": level}
-		harness.RequireNoError(t, p.callAPI(http.MethodPost, "/api/v1/namespaces", object{"metadata": object{"name": name, "labels": labels}}, nil))
+		harness.RequireNoError(
+			t,
+			p.callAPI(http.MethodPost, "/api/v1/namespaces", object{"metadata": object{"name": name, "labels": labels}}, nil),
+		)
 	}
 	for _, zone := range []string{"a", "b", "c"} {
 		for index := range 4 {

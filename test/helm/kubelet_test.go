@@ -150,7 +150,7 @@ func (k *kubelet) runContainers(ctx context.Context, p pod) (err error) {
 		}
 		defer func() {
 			_ = wait.Sleep(k.t.Context(), time.Duration(c.Lifecycle.PreStop.Sleep.Seconds)*time.Second)
-			if err = errors.Join(err, stopContainer(command)); err != nil || k.t.Failed() {
+			if err = errors.Join(err, stopContainer(command)); err != nil && k.t.Context().Err() == nil || k.t.Failed() {
 				k.t.Logf("%s/%s ended with %v:\n%s", p.Metadata.Name, c.Name, err, output)
 			}
 		}()

@@ -194,7 +194,16 @@ func (r *release) reinstallWithoutVolumes() {
 
 	r.applyChart(exportValues(r.t, r.deploymentDirectory))
 	harness.WaitUntil(r.t, func() error {
-		if result := harness.RunCommand(r.t, "doctor", "--json", "--directory", r.deploymentDirectory); !strings.Contains(result.Stdout, `"data_loss"`) {
+		if result := harness.RunCommand(
+			r.t,
+			"doctor",
+			"--json",
+			"--directory",
+			r.deploymentDirectory,
+		); !strings.Contains(
+			result.Stdout,
+			`"data_loss"`,
+		) {
 			return fmt.Errorf("doctor returned %+v, expected the code data_loss", result)
 		}
 		return nil
@@ -229,7 +238,12 @@ func (r *release) restoreBackup(directory string) {
 
 func (r *release) deleteReleaseAndVolumes() {
 	r.requireCommand("helm uninstall grantd --namespace grantd")
-	testutil.RequireEqual(r.t, "number of kept claims", len(strings.Fields(r.requireCommand("kubectl get pvc --namespace grantd --output name"))), 7)
+	testutil.RequireEqual(
+		r.t,
+		"number of kept claims",
+		len(strings.Fields(r.requireCommand("kubectl get pvc --namespace grantd --output name"))),
+		7,
+	)
 	r.requireCommand("kubectl delete pvc --all --namespace grantd")
 	harness.RequireNoError(r.t, os.RemoveAll(filepath.Join(r.directory, "claims")))
 }

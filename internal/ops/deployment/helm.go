@@ -72,14 +72,21 @@ func (d Deployment) ExportHelmValues(release string, foundingDeadline time.Time)
 		values.Nodes = append(values.Nodes, node)
 	}
 	if len(values.Nodes) == 0 {
-		return nil, fmt.Errorf("%s has no node of the release %q, expected nodes with the names of its pods: %[2]s-0, %[2]s-1 and so on", d, release)
+		return nil, fmt.Errorf(
+			"%s has no node of the release %q, expected nodes with the names of its pods: %[2]s-0, %[2]s-1 and so on",
+			d,
+			release,
+		)
 	}
 	return values, nil
 }
 
 // exportHelmNode takes what all nodes share from the template and the deployment, because only those are kept current.
 func (d Deployment) exportHelmNode(name string, template *config.Config) (HelmNode, error) {
-	node := HelmNode{Config: config.Config{MaxClockUncertainty: config.Duration(config.DefaultMaxClockUncertainty)}, Files: map[string]string{}}
+	node := HelmNode{
+		Config: config.Config{MaxClockUncertainty: config.Duration(config.DefaultMaxClockUncertainty)},
+		Files:  map[string]string{},
+	}
 	entry, found := template.FindNode(name)
 	if !found {
 		return node, fmt.Errorf("%s has no node %q, expected consecutive numbers from 0", d, name)
