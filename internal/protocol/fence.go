@@ -20,7 +20,7 @@ func getFenceDelay(cluster election.Cluster) clock.Ticks { return fenceDelay + 4
 func (d *recoveryDriver) isFenced() bool {
 	ignoresVoter := len(d.node.links.listIgnoredVoters(d.node.getCluster())) > 0
 	needsFourthVoter := d.node.member.syncLeases.GetBlockedDuration(d.node.tick) > getFenceDelay(d.node.getCluster())
-	return d.node.tick-d.quorumLostAt > getFenceDelay(d.node.getCluster()) && (ignoresVoter || needsFourthVoter)
+	return d.node.tick-d.quorumLostAt > getFenceDelay(d.node.getCluster()) && (ignoresVoter || needsFourthVoter || d.node.member.missedTime != nil)
 }
 
 // getFenceReport returns false unless the possibility of a memory image keeps the member from a quorum.
@@ -33,6 +33,8 @@ func (d *recoveryDriver) getFenceReport(local recovery.Local) (recovery.Report, 
 	awaited := "a majority that serves, or all " + recovery.SpellCount(voterCount) + " voters: "
 	report := recovery.Report{Phase: recovery.PhaseRecovering, OperatorAction: "Start or reconnect the other voters."}
 	switch {
+	case d.node.member.missedTime != nil:
+		report.WaitingFor = awaited + "this machine did not run for several seconds, and may have resumed from a memory image"
 	case d.node.links.HasUnexplainedStep():
 		report.WaitingFor = fmt.Sprintf("three other voters without a step, or any four: the witness is over %v ahead of this node's timebases, "+
 			"so this machine may have resumed from a memory image", continuity.MaxGap)

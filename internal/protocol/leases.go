@@ -46,7 +46,11 @@ func (m *raftMember) getLeaseDurations() lease.Durations {
 	if n.summary.GetClusterFormat() < migration.Format5 {
 		return lease.GetDurations(n.config.MayFreeze, 0)
 	}
-	return lease.GetDurations(n.config.MayFreeze, n.delays.Own)
+	durations := lease.GetDurations(n.config.MayFreeze, n.delays.Own)
+	if m.Quorum.GetFaultModel().GetQuorumOverlap() > 1 && !n.config.canUseCallerClocks() {
+		return durations.OmitCallerMargin()
+	}
+	return durations
 }
 
 func (m *raftMember) tickLeases() {

@@ -272,7 +272,7 @@ func (n *Node) Receive(from string, envelope *wire.Envelope) {
 			return
 		}
 		isForked := n.member.detectFork(from, envelope)
-		if isTrusted && !isForked {
+		if isTrusted && !isForked && n.member.missedTime == nil {
 			n.member.observePeerDigest(envelope)
 			n.member.handleEnvelope(from, envelope)
 		}

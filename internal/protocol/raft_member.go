@@ -28,6 +28,8 @@ type raftMember struct {
 	consensus *consensus.Raft
 	// conflictCause is set if the log has an uncommitted entry of a memory image, which only a rejoin removes.
 	conflictCause string
+	// missedTime is set while the member ignores all peers, because its machine may have resumed from a memory image.
+	missedTime *missedTime
 
 	// accessHistory is as of AppliedIndex.
 	accessHistory *check.AccessHistory

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/protocol/continuity"
 	"polaris.example/grantd/internal/protocol/membership"
 	"polaris.example/grantd/internal/protocol/recovery"
@@ -20,13 +21,43 @@ func (d *recoveryDriver) retireIfDiscontinuous() {
 	case d.node.member != nil && d.node.member.conflictCause != "":
 		d.Retire(d.node.member.conflictCause)
 	// Without a Raft ID the gap stays pending, because the candidate ID may have been used after the image was taken.
-	case d.node.member != nil && d.node.links.HasMissedTime():
-		d.logger.Warn("the machine did not run for several seconds, and may have resumed from a memory image", "max_gap", continuity.MaxGap)
-		d.retireRaftID(recovery.CauseUnobservedTime, d.disk.GetMetadata().Condition, d.node.links.AcceptMissedTime)
+	case d.node.member != nil && (d.node.member.missedTime != nil || d.node.links.HasMissedTime()):
+		d.handleMissedTime(d.node.member)
 	}
 }
 
+// missedTime has a member's latest lease round when it found that its machine had not run for several seconds.
+type missedTime struct{ sentRound uint64 }
+
+// handleMissedTime gives up the Raft ID of m if the node can rejoin. Otherwise m ignores all peers and is fenced,
+// so that a cold start or an operator's confirmation can end the outage.
+func (d *recoveryDriver) handleMissedTime(m *raftMember) {
+	if m.missedTime == nil {
+		d.logger.Warn("the machine did not run for several seconds, and may have resumed from a memory image", "max_gap", continuity.MaxGap)
+		m.missedTime = &missedTime{sentRound: d.node.sentRound}
+		m.leases.ReturnLeases()
+	}
+	if d.canReplaceRaftID(m) {
+		d.Retire(recovery.CauseUnobservedTime)
+	}
+}
+
+// canReplaceRaftID reports whether a quorum has run without this node, and so can commit its rejoin.
+func (d *recoveryDriver) canReplaceRaftID(m *raftMember) bool {
+	n := d.node
+	if m.Quorum.GetFaultModel().VoterCount == model.DefaultVoterCount || m.isCheckReplica() {
+		// The three voters that HasMissedTime requires are a quorum of five, and no quorum needs a check replica.
+		return true
+	}
+	hasRunMore := func(voter *wire.Member) bool { return n.links.IsAhead(voter.Node) }
+	return membership.CountSpareVoters(m.Membership, hasRunMore) >= 0
+}
+
 func (d *recoveryDriver) Retire(cause string) {
+	if m := d.node.member; m != nil && m.missedTime != nil {
+		d.retireRaftID(recovery.CauseUnobservedTime, d.disk.GetMetadata().Condition, d.node.links.AcceptMissedTime)
+		return
+	}
 	d.retireRaftID(cause, d.disk.GetMetadata().Condition, nil)
 }
 

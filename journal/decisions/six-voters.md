@@ -29,6 +29,7 @@ These were compared by reasoning, except where a test is named.
 | When are the other four ready? | They have the released index, or the leader's whole log | The whole log. The first version failed `TestTwoHungDisksStopNoWriteOfSixVoters`: the released index stood still, so the leader proposed a reduction, which the two returning voters then committed against themselves. |
 | Does a promotion change the node list or the membership first? | Either | The node list, by an ordinary `PutNode`. The promotion is then an expansion, survives any leader, and every log with its first entry knows that a cold start needs six. |
 | When do sync leases end? | When all five have applied the promotion, or at each voter's own apply | Its own apply. The first needs a further replicated step, and never ends if a voter dies. |
+| When does a frozen voter give up its Raft ID? | When three voters have run more, as among five, or when it can get a new one | When it can get a new one. The first version kept the rule of five, and a test on real processes found that not even `confirm-disks` ended the outage. |
 | Does the new voter get the audit archive first? | Before, or afterwards | Afterwards, like a replaced voter. The five existing copies remain. |
 
 ## The limits of five voters, on six

@@ -58,6 +58,12 @@ var sixVoterMutants = []mutant{
 		expectedFailure: `is not ready`,
 	},
 	{
+		name:            "frozen voter retires although it cannot rejoin",
+		edits:           []edit{{"protocol/retirement.go", "if d.canReplaceRaftID(m) {", "if true {"}},
+		scenario:        "TestLongFreezeOfANeededVoterEndsWithAConfirmationOrTheMissingVoters",
+		expectedFailure: `not waiting for the confirmation`,
+	},
+	{
 		name:            "sync leases outlast a promotion",
 		edits:           []edit{{"protocol/synclease/guard.go", "g.Guard = newObserver(g.config, current)", ""}},
 		scenario:        "TestPromotionInterruptsNoCallAndEndsSyncLeases",

@@ -71,7 +71,9 @@ func TestResizeSeeds(t *testing.T) {
 			runSteps(1 + s.random.IntN(3))
 			s.network.healPartitions()
 			image.repairImageClocks()
-			s.runOperator()
+			if options.StartsWithFiveVoters {
+				s.runOperator()
+			}
 			s.runFor(failoverTimeout)
 			s.requireSixReadyVoters()
 			load.finishLoad(s.machines[0])

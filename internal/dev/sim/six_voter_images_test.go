@@ -185,3 +185,39 @@ func TestLongBrokenLinkStopsNoFourOfSixVoters(t *testing.T) {
 	s.runFor(failoverTimeout)
 	s.verifyService(survivors)
 }
+
+// The frozen voters could not rejoin, so they must keep their Raft IDs.
+func TestLongFreezeOfANeededVoterEndsWithAConfirmationOrTheMissingVoters(t *testing.T) {
+	for name, test := range map[string]struct {
+		stopped, frozen []string
+		delay           time.Duration
+	}{
+		"before the reduction":       {[]string{"c1", "c2"}, []string{"a1"}, 0},
+		"beside one stopped voter":   {[]string{"c2"}, []string{"a1", "b1"}, 0},
+		"two members of the reduced": {[]string{"c1", "c2"}, []string{"a1", "b1"}, reductionTimeout},
+	} {
+		for _, hasOperator := range []bool{true, false} {
+			t.Run(fmt.Sprint(name, "/operator=", hasOperator), func(t *testing.T) {
+				s := newScenario(t, newSixVoterOptions(1))
+				target, running := s.requireGrant(s.machines[0], time.Hour), s.getOthers(s.getMachines(test.stopped...)...)
+				s.killReplicas(test.stopped...)
+				s.runFor(test.delay)
+				for _, m := range s.getMachines(test.frozen...) {
+					s.scheduleEvent(8*time.Second, freezeMachine(m))
+				}
+				s.runFor(8*time.Second + failoverTimeout)
+				s.expectNoMajority(running, target)
+				if hasOperator {
+					if failure := s.confirmDisks(s.getMachine("a2")); failure != nil {
+						t.Fatal(failure)
+					}
+					s.requireReady(running...)
+					s.runFor(failoverTimeout)
+					s.verifyService(running)
+				}
+				restartReplicas(s.getMachines(test.stopped...))
+				s.requireSixReadyVoters()
+			})
+		}
+	}
+}

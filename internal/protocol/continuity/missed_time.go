@@ -49,6 +49,12 @@ func (t *Table) HasMissedTime() bool {
 	return aheadCount >= confirmingVoterCount || aheadCount > 0 && t.canEvaluateStep()
 }
 
+// IsAhead reports whether node is another voter that has run over MaxGap more than this node.
+func (t *Table) IsAhead(node string) bool {
+	l := t.links[node]
+	return l != nil && l.aheadAt != 0
+}
+
 // canEvaluateStep reports whether confirmingVoterCount voters have answered since an unexplained step.
 func (t *Table) canEvaluateStep() bool {
 	return t.HasUnexplainedStep() && t.countVoters(t.hasAnsweredSinceStep) >= confirmingVoterCount

@@ -62,3 +62,11 @@ func GetDurations(mayFreeze bool, extraDelay peers.ExtraDelay) Durations {
 	}
 	return Durations{Held: held, Honored: continuousHonoredDuration + extraDelay.ToDuration()}
 }
+
+// maxMarginWithoutCallers exceeds what the timebases need, because Honored also sets how long a holder may lag.
+const maxMarginWithoutCallers = 200 * time.Millisecond
+
+// OmitCallerMargin returns d for a holder whose checks use no caller's clock. A silent holder then stalls writes for less time.
+func (d Durations) OmitCallerMargin() Durations {
+	return Durations{Held: d.Held, Honored: min(d.Honored, d.Held+maxMarginWithoutCallers)}
+}
