@@ -34,6 +34,8 @@ The group of everyone is `*`, because directories often have a stored group name
 - A deleted group's memberships stay valid in the index. The deletion therefore rewrites the rules and conditions that name the group.
 - The first `ListSubjects` compared a rule with the grant's pattern instead of the requested path, and listed denied subjects.
 - The simulator's history checker found that the result of a put lacked the rule.
+- Required groups were first tested only for the checked subject, so a delegation outlived its delegator's membership. The history checker had the same omission.
+- The replay of an audit export first lost the actions that a rule had gained through an action set.
 
 ## Cost
 

@@ -45,6 +45,10 @@ func (l *link) listConditions() (names []string) {
 
 // meetsConditions reports whether the conditions of l and its ancestors hold: certainly in a lower bound, and possibly in an upper one.
 func (b graphBound) meetsConditions(l *link, check *Check) bool {
+	subjects := []string{check.Subject}
+	lacksMember := func(group string) bool {
+		return slices.ContainsFunc(subjects, func(subject string) bool { return !b.isMember(subject, group) })
+	}
 	isMet := func(version *link) bool {
 		if !b.isCurrent(version) {
 			return false
@@ -52,10 +56,15 @@ func (b graphBound) meetsConditions(l *link, check *Check) bool {
 		request := version.creation.graphWrite.request.GetPutCondition()
 		var minLevel int64
 		_, _ = fmt.Sscanf(request.Expression, LevelExpressionFormat, &minLevel) // An empty expression requires no level.
-		return check.Level >= minLevel &&
-			!slices.ContainsFunc(request.RequiredGroups, func(group string) bool { return !b.isMember(check.Subject, group) })
+		return check.Level >= minLevel && !slices.ContainsFunc(request.RequiredGroups, lacksMember)
 	}
-	return !slices.ContainsFunc(l.listConditions(), func(name string) bool { return !slices.ContainsFunc(b.policy.conditions[name], isMet) })
+	for ; l != nil; l = l.parent {
+		if l.condition != "" && !slices.ContainsFunc(b.policy.conditions[l.condition], isMet) {
+			return false
+		}
+		subjects = append(subjects, l.creation.caller) // A delegator needs the groups of the inherited conditions too.
+	}
+	return true
 }
 
 // findIgnoredCondition takes the upper bound that lasts until the end which an allow states.

@@ -48,6 +48,7 @@ func TestOnlyATrueExpressionAllows(t *testing.T) {
 		{"!" + isInternal, `{"ip": "x"}`, failed},
 		{isRecent, `{"at": 1799999995}`, allowed},
 		{isRecent, `{"at": "2027-01-15T08:00:00Z"}`, allowed},
+		{`now.isAfter(context.at)`, `{"at": 1800000000.5}`, uncertain},
 		{isRecent, `{"at": 1799999990}`, failed},
 		{isRecent, `{"at": 1799999995000}`, failed},
 		{isRecent, `{"at": 1799999991}`, uncertain},

@@ -2,6 +2,7 @@ package condition
 
 import (
 	"errors"
+	"math"
 	"reflect"
 	"time"
 
@@ -79,11 +80,13 @@ func declareTimeTests() []cel.EnvOption {
 }
 
 func convertToTime(value ref.Val) (model.Time, bool) {
-	if value.Type() == types.DoubleType {
-		value = value.ConvertToType(types.IntType)
+	var fraction float64
+	if seconds, isDouble := value.(types.Double); isDouble {
+		_, fraction = math.Modf(float64(seconds))
+		value = seconds.ConvertToType(types.IntType)
 	}
 	timestamp, isTimestamp := value.ConvertToType(types.TimestampType).(types.Timestamp)
-	return model.NewTime(timestamp.Time), isTimestamp
+	return model.NewTime(timestamp.Time).Add(time.Duration(fraction * float64(time.Second))), isTimestamp
 }
 
 func (*intervalValue) Type() ref.Type { return intervalType }

@@ -18,6 +18,8 @@ import (
 // lostHistory is what a replay needs of the export's records that the cluster lacks.
 type lostHistory struct {
 	revocations []*pb.Write
+	// addedActionsByRule has the actions that changes of action sets gave each deny rule after its last put.
+	addedActionsByRule map[string][]string
 	// clusterID is that of the first clock evidence.
 	clusterID   string
 	hasDataLoss bool
@@ -75,6 +77,8 @@ type userVersion struct {
 
 func newLostHistory() *lostHistory {
 	return &lostHistory{
+		addedActionsByRule: map[string][]string{},
+
 		creationIDs: map[string]bool{}, deletedGroupIDs: map[string]bool{}, deletedUserIDs: map[string]bool{},
 		inactiveUserIDs: map[string]bool{},
 		suspensionIDs:   map[string]string{},

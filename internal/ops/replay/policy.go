@@ -2,9 +2,12 @@ package replay
 
 import (
 	"cmp"
+	"context"
+	"maps"
 	"slices"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/model"
 )
 
 // trackDenyRule keeps in h.revocations the last lost version of each deny rule, with an absolute end.
@@ -13,16 +16,41 @@ func (h *lostHistory) trackDenyRule(event *pb.AuditEvent) bool {
 	put := event.GetWrite().GetPutDenyRule()
 	name := cmp.Or(put.GetName(), event.GetWrite().GetDeleteDenyRule().GetName())
 	if name == "" {
+		for _, extended := range event.GetChange().GetDenyRules() {
+			h.addedActionsByRule[extended] = model.CanonicalizeActions(append(h.addedActionsByRule[extended], event.Change.Actions...))
+		}
 		return false
 	}
+	delete(h.addedActionsByRule, name)
 	h.revocations = slices.DeleteFunc(h.revocations, func(write *pb.Write) bool { return write.GetPutDenyRule().GetName() == name })
 	if put != nil {
 		write := newRepetition(event)
 		request := write.GetPutDenyRule()
 		request.Ttl, request.ExpiresAt, request.CreateOnly = nil, event.GetChange().GetExpiresAt(), false
+		request.Actions = event.GetChange().GetActions() // The restored action sets may lack some.
 		h.revocations = append(h.revocations, write)
 	}
 	return true
+}
+
+// repeatRuleActions gives each rule the actions that it gained through lost changes of action sets. Those changes are not repeated.
+func (r *replay) repeatRuleActions(ctx context.Context) error {
+	for _, name := range slices.Sorted(maps.Keys(r.lost.addedActionsByRule)) {
+		page, err := r.cluster.ListDenyRules(ctx, &pb.ListDenyRulesRequest{Name: name})
+		for _, rule := range page.GetDenyRules() {
+			actions := model.CanonicalizeActions(slices.Concat(rule.Actions, r.lost.addedActionsByRule[name]))
+			if len(actions) > len(rule.Actions) {
+				err = r.sendBatch(ctx, []*pb.Write{{Operation: &pb.Write_PutDenyRule{PutDenyRule: &pb.PutDenyRuleRequest{
+					Name: name, Resource: rule.Resource, Actions: actions, ActionSets: rule.ActionSets, ExceptGroups: rule.ExceptGroups,
+					NotBefore: rule.NotBefore, ExpiresAt: rule.ExpiresAt, Reason: rule.Reason,
+				}}}})
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // trackCondition keeps in h.revocations the last lost write of each condition, because any of them can have narrowed it.

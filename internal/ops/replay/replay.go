@@ -30,6 +30,7 @@ type Cluster interface {
 	ExportAudit(context.Context, *pb.ExportAuditRequest) (*pb.ExportAuditResponse, error)
 	ListDirectoryEntries(context.Context, *pb.ListDirectoryEntriesRequest) (*pb.ListDirectoryEntriesResponse, error)
 	ListEntitlements(context.Context, *pb.ListEntitlementsRequest) (*pb.ListEntitlementsResponse, error)
+	ListDenyRules(context.Context, *pb.ListDenyRulesRequest) (*pb.ListDenyRulesResponse, error)
 	ListGroups(context.Context, *pb.ListGroupsRequest) (*pb.ListGroupsResponse, error)
 	ListSuspendedSubjects(context.Context, *pb.ListSuspendedSubjectsRequest) (*pb.ListSuspendedSubjectsResponse, error)
 	BatchWrite(context.Context, *pb.BatchWriteRequest) (*pb.BatchWriteResponse, error)
@@ -90,6 +91,7 @@ func RepeatRevocations(ctx context.Context, cluster Cluster, export io.Reader) (
 	}
 	for _, runStep := range []func(context.Context) error{
 		r.repeatSubjectChanges, r.recreateActiveUsers, r.finishRenames, r.linkSuspensionsToUsers, r.checkEntitlementAuthors, r.retireVoterKeys,
+		r.repeatRuleActions,
 	} {
 		if err := runStep(ctx); err != nil {
 			return r.report, fmt.Errorf("the replay is incomplete, so run it again: %w", err)

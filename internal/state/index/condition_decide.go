@@ -73,20 +73,40 @@ func (r policyReader) rankConditions(grant *storedGrant, current *scan) rank {
 // evaluateConditions evaluates those of grant and its ancestors.
 func (r policyReader) evaluateConditions(grant *storedGrant) conditionResult {
 	result, scope := conditionResult{Decision: unrestricted}, &r.conditions
-	r.arena.walkConditions(grant, func(name reference) {
+	r.arena.walkConditions(grant, func(name reference, owner *storedGrant) {
 		if scope.lastName != name {
 			scope.lastResult, scope.lastName = r.evaluateCondition(name), name
 		}
 		result.addResult(&scope.lastResult)
+		if owner != grant {
+			r.addDelegatorGroups(name, owner, grant, &result)
+		}
 	})
 	r.lacksContext = r.lacksContext || result.Reason == pb.Reason_CONTEXT_MISSING
 	return result
 }
 
-func (a *arena) walkConditions(grant *storedGrant, visit func(name reference)) {
+// addDelegatorGroups requires the groups of a condition of owner also of each subject that passed owner on
+// toward its descendant. Otherwise that delegation could allow while its parent does not.
+func (r policyReader) addDelegatorGroups(name reference, owner, descendant *storedGrant, result *conditionResult) {
+	version, _ := r.findConditionVersion(name)
+	if version == nil || version.requiredGroups.isEmpty() {
+		return
+	}
+	for child := descendant; child != owner && result.Reason != pb.Reason_CONDITION_FAILED; child = r.arena.getGrant(child.parent) {
+		held := child.parent
+		if path := child.getPath(); len(path) > 0 {
+			held = path[0] // A member has delegated its group's grant.
+		}
+		r.addRequiredGroups(name, version, r.arena.getGrant(held).subject, result)
+	}
+}
+
+// walkConditions visits each condition of grant and its ancestors, with the grant that names it.
+func (a *arena) walkConditions(grant *storedGrant, visit func(name reference, owner *storedGrant)) {
 	for ; grant.hasFlag(flagConditions); grant = a.getGrant(grant.parent) {
 		for _, name := range grant.getConditions() {
-			visit(name)
+			visit(name, grant)
 		}
 		if grant.parent == 0 {
 			return
@@ -102,7 +122,7 @@ func (r policyReader) evaluateCondition(name reference) conditionResult {
 		return result
 	}
 	if !scope.skipsGroups && !version.requiredGroups.isEmpty() {
-		r.addRequiredGroups(version, &result)
+		r.addRequiredGroups(name, version, scope.subject, &result)
 	}
 	if version.expression != 0 && !scope.skipsExpressions && result.Reason != pb.Reason_CONDITION_FAILED {
 		program := condition.GetProgram(r.arena.getName(version.expression).getText()[len(expressionPrefix):])
@@ -139,16 +159,16 @@ func (r policyReader) findConditionVersion(name reference) (_ *conditionVersion,
 	return nil, changedIndex
 }
 
-func (r policyReader) addRequiredGroups(version *conditionVersion, result *conditionResult) {
+func (r policyReader) addRequiredGroups(name reference, version *conditionVersion, subject reference, result *conditionResult) {
 	// The caller can be in a descent, and those do not nest.
 	defer func(previous int) { r.firstDescentSteps = previous }(r.firstDescentSteps)
 	r.firstDescentSteps = math.MaxInt / 2
 	version.requiredGroups.walkElements(r.arena, func(group *reference) bool {
-		membership := r.findRequiredMembership(r.conditions.subject, *group)
+		membership := r.findRequiredMembership(subject, *group)
 		if membership.Reason != pb.Reason_ALLOWED && membership.Reason != pb.Reason_VALIDITY_UNCERTAIN {
 			membership.Reason, membership.NotBefore, membership.ExpiresAt = pb.Reason_CONDITION_FAILED, model.MinTime, model.MaxTime
 		}
-		result.addResult(&conditionResult{Decision: membership, failedName: result.failedName, missingGroup: *group})
+		result.addResult(&conditionResult{Decision: membership, failedName: name, missingGroup: *group})
 		return result.Reason != pb.Reason_CONDITION_FAILED
 	})
 }
@@ -184,14 +204,16 @@ func (s *Snapshot) EvaluateConditions(id model.ID, query ConditionQuery) Conditi
 	r.conditions = conditionScope{}
 	s.changedIndex = max(s.changedIndex, result.ChangedIndex)
 	outcome := ConditionOutcome{Decision: result.Decision}
-	r.arena.walkConditions(grant, func(name reference) { outcome.Names = append(outcome.Names, s.copyName(name)[len(conditionPrefix):]) })
+	r.arena.walkConditions(grant, func(name reference, _ *storedGrant) {
+		outcome.Names = append(outcome.Names, s.copyName(name)[len(conditionPrefix):])
+	})
 	if outcome.Names = model.CanonicalizeActions(outcome.Names); result.Reason == pb.Reason_ALLOWED {
 		return outcome
 	}
 	cause := "its expression is false"
 	if result.missingGroup != 0 {
 		group, _ := model.ParseGroupKey(s.copyName(result.missingGroup))
-		cause = "the subject has no valid membership of group " + model.Quote(group)
+		cause = "the subject or a delegator has no valid membership of group " + model.Quote(group)
 	} else if result.err != nil {
 		cause = result.err.Error()
 	}

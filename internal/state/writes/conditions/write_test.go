@@ -61,6 +61,23 @@ func TestAccessNeedsBothGroups(t *testing.T) {
 	f.ExpectStoredCheck("both", "docs/a", pb.Reason_CONDITION_FAILED)
 }
 
+func TestDelegationNeedsTheRequiredGroupsOfItsDelegator(t *testing.T) {
+	for _, grantee := range []string{`subject: "alice"`, `group: "team"`} {
+		f := statetest.NewFixture(t)
+		for _, group := range []string{"team", "trained"} {
+			f.RunWrite("admin", `create_group {group: %q}`, group)
+			f.RunWrite("admin", `add_member {group: %q subject: "alice" ttl {seconds: 60}}`, group)
+		}
+		f.RunWrite("admin", `add_member {group: "trained" subject: "bob" ttl {seconds: 60}}`)
+		f.RunWrite("admin", `put_condition {name: "trained" required_groups: "trained"}`)
+		parent := f.RunWrite("admin", grantFormat, grantee+` condition: "trained" delegation_depth: 1`).Grant
+		f.ExpectWrite("alice", f.NewDelegation(parent, "bob"), statetest.Succeeded)
+		f.ExpectCheck("bob", "docs/a", pb.Reason_ALLOWED)
+		f.RunWrite("admin", `remove_member {group: "trained" subject: "alice"}`)
+		f.ExpectStoredCheck("bob", "docs/a", pb.Reason_CONDITION_FAILED)
+	}
+}
+
 // A chain of this length has nodes that cache their scans.
 func TestNoContextGetsTheAnswerOfAnother(t *testing.T) {
 	const grantCount = 300

@@ -3,6 +3,7 @@ package denyrules
 
 import (
 	"cmp"
+	"slices"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
@@ -36,7 +37,7 @@ func (o putOperation) ValidateRequest() *apierror.Error {
 	failure := cmp.Or(
 		validation.ValidateName("name", o.GetName()),
 		model.ValidateResourcePattern("resource", o.GetResource()),
-		validation.ValidateActionsAndSets("", o.GetActions(), o.GetActionSets()),
+		o.validateActions(),
 		validation.ValidateScopeWildcards("", o),
 		validation.ValidateValidity(o),
 		validation.RequireEnd(o, "deny rule"),
@@ -45,6 +46,17 @@ func (o putOperation) ValidateRequest() *apierror.Error {
 		failure = cmp.Or(failure, validation.ValidateStoredName(exceptGroupsField, group))
 	}
 	return failure
+}
+
+// validateActions accepts more actions than a grant can have, so that a stored rule can be put again as it is.
+func (o putOperation) validateActions() (failure *apierror.Error) {
+	if len(o.GetActions()) == 0 || len(o.GetActionSets()) > 0 {
+		failure = validation.ValidateActionsAndSets("", nil, o.GetActionSets())
+	}
+	for actions := range slices.Chunk(o.GetActions(), model.MaxActions) {
+		failure = cmp.Or(failure, model.ValidateActions("actions", actions))
+	}
+	return cmp.Or(checkActionCount(&pb.DenyRule{Name: o.GetName(), Actions: o.GetActions()}), failure)
 }
 
 // NeedsNoClock is true for a rule with an absolute end that replaces none, because such a write cannot add access.
