@@ -321,7 +321,7 @@ func callGRPC(
 func findItemError(response protoreflect.Message) *apierror.Error {
 	fields := response.Descriptor().Fields()
 	field := cmp.Or(fields.ByName("results"), fields.ByName("updates"))
-	if field == nil || field.Message().Fields().ByName("error") == nil {
+	if field == nil || field.Message().Fields().ByName("error") == nil || response.Get(field).List().Len() == 0 {
 		return nil
 	}
 	item, errorField := response.Get(field).List().Get(0).Message(), field.Message().Fields().ByName("error")
