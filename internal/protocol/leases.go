@@ -72,7 +72,7 @@ func (m *raftMember) tickLeases() {
 		m.leases.ReturnLeases()
 	}
 	if n.tick%roundInterval == 0 {
-		m.leases.UpdateRoundPlan(n.tick)
+		m.leases.UpdateRoundPlan(n.tick, n.config.listConfirmers(n.nodes))
 		m.sendRound(nil)
 		if m.consensus != nil {
 			m.consensus.SendDeferredAcknowledgement()

@@ -11,15 +11,23 @@ import (
 // HasConfirmers reports whether the replica asks the other replicas of its site to confirm its calls.
 func (c Config) HasConfirmers() bool { return c.ConfirmerCount > 0 && c.Zone != "" }
 
+// listConfirmers returns the names of those replicas.
+func (c Config) listConfirmers(nodes []*pb.Node) (names []string) {
+	site := membership.FindNode(nodes, c.Node).GetSite()
+	for _, node := range nodes {
+		if c.HasConfirmers() && node.Site == site && node.Name != c.Node {
+			names = append(names, node.Name)
+		}
+	}
+	return names
+}
+
 // getProofStatus says which proof a check gets at now, and why.
 func (n *Node) getProofStatus(view *View, now clock.Reading) *pb.ProofStatus {
 	status := &pb.ProofStatus{Kind: pb.ProofStatus_QUORUM_ROUND, Zone: n.config.Zone, ConfirmerCount: uint32(n.config.ConfirmerCount)}
 	if n.config.HasConfirmers() {
-		site := membership.FindNode(n.nodes, n.config.Node).GetSite()
-		for _, node := range n.nodes {
-			if node.Site == site && node.Name != n.config.Node {
-				status.Confirmers = append(status.Confirmers, &pb.ConfirmerStatus{Node: node.Name, State: pb.ConfirmerStatus_UNREACHABLE})
-			}
+		for _, node := range n.config.listConfirmers(n.nodes) {
+			status.Confirmers = append(status.Confirmers, &pb.ConfirmerStatus{Node: node, State: pb.ConfirmerStatus_UNREACHABLE})
 		}
 		n.environment.DescribeConfirmers(status)
 	}

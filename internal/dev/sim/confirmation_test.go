@@ -331,3 +331,29 @@ func TestWritesDelayFewConfirmedChecks(t *testing.T) {
 		})
 	}
 }
+
+func TestCheckWithoutConfirmersTakesOneQuorumRound(t *testing.T) {
+	for _, roundTrips := range [][3]int{{30, 42, 75}, {85, 170, 230}} {
+		for _, site := range []string{"a", "b", "c"} {
+			t.Run(fmt.Sprint(roundTrips[2], " ms, site ", site), func(t *testing.T) {
+				options := getConfirmedOptions(1)
+				options.CheckReplicaCount = 0
+				for index, milliseconds := range roundTrips {
+					options.RoundTrips[index] = time.Duration(milliseconds) * time.Millisecond
+				}
+				s := newScenario(t, options)
+				s.requireGrant(s.machines[0], time.Hour)
+				s.runFor(time.Second)
+				// Without the other voter of its site, a quorum includes a voter of the farthest site.
+				maxLatency := options.RoundTrips[2] + 20*time.Millisecond
+				if site == "b" {
+					maxLatency = options.RoundTrips[1] + 20*time.Millisecond
+				}
+				freezeMachine(s.getMachine(site + "2"))
+				if latency := measureLongestCheck(s, s.getMachine(site+"1"), 2*time.Second); latency > maxLatency {
+					t.Errorf("a check took %v, expected at most %v", latency, maxLatency)
+				}
+			})
+		}
+	}
+}

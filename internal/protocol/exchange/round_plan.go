@@ -38,7 +38,7 @@ type roundPlan struct {
 	extraInterval time.Duration
 }
 
-func (e *Exchange) planRounds(tick clock.Ticks) roundPlan {
+func (e *Exchange) planRounds(tick clock.Ticks, confirmers []string) roundPlan {
 	var longestRoundTrip time.Duration
 	var voters []*wire.Member
 	for _, member := range e.applied.Membership.Members {
@@ -52,9 +52,13 @@ func (e *Exchange) planRounds(tick clock.Ticks) roundPlan {
 	slices.SortStableFunc(voters, func(left, right *wire.Member) int {
 		return cmp.Compare(e.peers[left.Node].RoundTrip, e.peers[right.Node].RoundTrip)
 	})
-	selected := membership.Values{e.self.RaftID: 1}
+	// A call usually requests a round because a confirmer has just failed, so the quorum must not depend on one.
+	selected, reliable := membership.Values{e.self.RaftID: 1}, membership.Values{e.self.RaftID: 1}
 	for _, voter := range voters {
-		if selected[voter.RaftId] = 1; e.holder.IsQuorum(e.applied.Quorum, selected) {
+		if selected[voter.RaftId] = 1; !slices.Contains(confirmers, voter.Node) {
+			reliable[voter.RaftId] = 1
+		}
+		if e.holder.IsQuorum(e.applied.Quorum, reliable) {
 			roundTrip := e.peers[voter.Node].RoundTrip
 			extraInterval := min(max(0, longestRoundTrip-roundTrip)/2, maxRequestInterval-minRequestInterval)
 			return roundPlan{nearestQuorum: selected, quorumRoundTrip: roundTrip, extraInterval: extraInterval}
@@ -63,8 +67,10 @@ func (e *Exchange) planRounds(tick clock.Ticks) roundPlan {
 	return roundPlan{}
 }
 
-// UpdateRoundPlan must precede each periodic round.
-func (e *Exchange) UpdateRoundPlan(tick clock.Ticks) { e.roundPlan = e.planRounds(tick) }
+// UpdateRoundPlan must precede each periodic round. confirmers names the nodes that confirm this replica's calls.
+func (e *Exchange) UpdateRoundPlan(tick clock.Ticks, confirmers []string) {
+	e.roundPlan = e.planRounds(tick, confirmers)
+}
 
 // PlanRequestedRound returns the recipients of a requested round for SendRound, and the time
 // until the next one may be sent. provenRound is the latest round that proves the waiting calls.
