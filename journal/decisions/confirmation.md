@@ -29,9 +29,33 @@ Of the replica and its confirmers, one machine is not faulty. That machine held 
 | Nonce | 64 bits from `entropy.Source`. Quorum rounds now repeat all 64 bits too. | A hash of each check's TLS secrets and sequence number, which every transport and adapter would have to supply |
 | Where is a reply kept? | In the call's `Wait`, which holds no address and so travels with a forwarded check | In the view, which only the replica's thread writes |
 
+## Cost
+
+These are single runs of 8 to 10 s with 20,000 grants and 13,333 checks/s through the SDK at site a, whose two replicas had two cores each.
+The machine was so busy that the generator's own p99 lateness was 1 to 8 ms, so only the CPU figures and the best medians mean much.
+
+| Variant | Best p50, ms | CPU per check, µs |
+|---|---|---|
+| Five `continuous` voters | 0.21 | 86-100 |
+| Six voters with one confirmer, through the dev cluster's proxy | 1.15 | 139 |
+| Without a proxy within the site, which the benchmark now omits unless it must delay or block | 0.38 | 138-148 |
+| Also with idle loops lent to the first thread | Not resolved | 134-135 |
+| With a single event loop instead, which halves the peak throughput | 0.44 | 122 |
+
+The rest is mostly two sends and two wake-ups for each round. A minimum interval between rounds, and requests that travel with the replies of the opposite
+direction, were not tried. The interval of 0.3 ms between overlapping rounds was not tuned.
+
+| Change, in the simulator | Before | After |
+|---|---|---|
+| Reports wait at least 2 ms: share of the time in which a replica has not applied its confirmer's index, at 100 writes/s | Up to 2.7%, and 6.5% at a check replica | At most 0.5% |
+| A fallback round goes to a quorum without confirmers: the slowest check after a confirmer's freeze, with a round trip of 75 ms | 123-126 ms | At most 95 ms |
+
 ## What the tests found
 
 The counterpart of `TestNetworkStallMakesNoValidGrantUncertain` failed at first. A confirmed check that went on waiting was decided by a delayed quorum round,
 with an upper bound 279 ms ahead. It now keeps the upper bound of its confirmation.
 
 The limit of 150 ms on the hull masks several mutants in scenarios with a long freeze. Their tests use an image within its lease, or a constructed reply.
+
+If the frozen confirmer is the leader, its partner can wait for the election, which is a [known issue](../../docs/known-issues.md#outages-and-slowness).
+A follower that commits an entry whose hash another voter reports as applied would end that. That changes the rules for commits, and was not built.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/protocol"
 	"polaris.example/grantd/internal/protocol/clock"
@@ -332,28 +333,55 @@ func TestWritesDelayFewConfirmedChecks(t *testing.T) {
 	}
 }
 
+// verifyFallbackLatency freezes a voter of six, and requires that the other voter of its site answers within a quorum round and 20 ms.
+func verifyFallbackLatency(s scenario, frozen *machine) error {
+	var asking *machine
+	// Without the other voter of its site, a quorum includes a voter of the farthest site.
+	var maxLatency time.Duration
+	for _, m := range s.getOthers(frozen) {
+		if maxLatency = max(maxLatency, 2*s.getDelay(m.name, frozen.name)+20*time.Millisecond); m.node.Site == frozen.node.Site {
+			asking = m
+		}
+	}
+	freezeMachine(frozen)
+	if latency := measureLongestCheck(s, asking, 2*time.Second); latency > maxLatency {
+		return fmt.Errorf("a check took %v, expected at most %v", latency, maxLatency)
+	}
+	return nil
+}
+
+func newFallbackScenario(t *testing.T, roundTrips RoundTrips) scenario {
+	options := getConfirmedOptions(1)
+	options.CheckReplicaCount, options.RoundTrips = 0, roundTrips
+	s := newScenario(t, options)
+	s.requireGrant(s.machines[0], time.Hour)
+	s.runFor(time.Second)
+	return s
+}
+
 func TestCheckWithoutConfirmersTakesOneQuorumRound(t *testing.T) {
-	for _, roundTrips := range [][3]int{{30, 42, 75}, {85, 170, 230}} {
+	for _, roundTrips := range []RoundTrips{polarisRoundTrips, globalRoundTrips} {
 		for _, site := range []string{"a", "b", "c"} {
-			t.Run(fmt.Sprint(roundTrips[2], " ms, site ", site), func(t *testing.T) {
-				options := getConfirmedOptions(1)
-				options.CheckReplicaCount = 0
-				for index, milliseconds := range roundTrips {
-					options.RoundTrips[index] = time.Duration(milliseconds) * time.Millisecond
+			t.Run(fmt.Sprint(roundTrips[2], ", site ", site), func(t *testing.T) {
+				s := newFallbackScenario(t, roundTrips)
+				follower := s.getMachine(site + "2")
+				if follower.isLeader() {
+					follower = s.getMachine(site + "1")
 				}
-				s := newScenario(t, options)
-				s.requireGrant(s.machines[0], time.Hour)
-				s.runFor(time.Second)
-				// Without the other voter of its site, a quorum includes a voter of the farthest site.
-				maxLatency := options.RoundTrips[2] + 20*time.Millisecond
-				if site == "b" {
-					maxLatency = options.RoundTrips[1] + 20*time.Millisecond
-				}
-				freezeMachine(s.getMachine(site + "2"))
-				if latency := measureLongestCheck(s, s.getMachine(site+"1"), 2*time.Second); latency > maxLatency {
-					t.Errorf("a check took %v, expected at most %v", latency, maxLatency)
-				}
+				testutil.RequireNoError(t, verifyFallbackLatency(s, follower))
 			})
 		}
 	}
+}
+
+// The other sites apply the last entry by a pair commit, which makes it the barrier of every
+// round. The leader's partner has that entry, but learns of its commit only from the next leader.
+func TestKnownIssuePartnerOfAFrozenLeaderWaitsForTheElection(t *testing.T) {
+	s := newFallbackScenario(t, globalRoundTrips)
+	leader := s.getLeader()
+	s.clients.sendWrite(leader, adminSubject, newGrantWrite(s.newOperationID(), model.Query{
+		Subject: "user:other", Action: action, Resource: "wiki",
+	}, time.Hour), ignoreWrite)
+	s.runFor(40 * time.Millisecond)
+	testutil.ExpectFailure(t, "a check took", func() error { return verifyFallbackLatency(s, leader) })
 }
