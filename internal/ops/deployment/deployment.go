@@ -6,7 +6,7 @@
 //	cluster.json      the description that clients connect by
 //	template.json     the settings and public keys that a new node starts from
 //	server-names.json the further names of the server certificates, if there are any
-//	founded           exists once the cluster has started
+//	founded, helm     exist once the cluster has started, and once it has been exported for the Helm chart
 //	clients/          the first admin's certificate and key
 //	nodes/NAME/       everything that one machine needs
 //

@@ -16,6 +16,8 @@ import (
 const (
 	// foundedFileName marks a deployment whose cluster has started at least once.
 	foundedFileName = "founded"
+	// helmFileName marks a deployment whose nodes get further settings from the chart's values.
+	helmFileName = "helm"
 	// FoundingPeriod is how long the values of a new cluster permit founding it. Stored values must not do so after a loss of the volumes.
 	FoundingPeriod = time.Hour
 )
@@ -77,6 +79,9 @@ func (d Deployment) ExportHelmValues(release string, foundingDeadline time.Time)
 			d,
 			release,
 		)
+	}
+	if checkAbsent(d.joinPath(helmFileName)) == nil {
+		return values, config.ReplaceFile(d.joinPath(helmFileName), nil, 0o644)
 	}
 	return values, nil
 }

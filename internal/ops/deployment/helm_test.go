@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/base/testutil"
 )
 
@@ -38,6 +39,12 @@ func TestEmptyVolumeIsNewOnlyBeforeTheFoundingDeadline(t *testing.T) {
 	requireCreation("after the deadline", deadline.Add(time.Second), false)
 	requireCreation("before the deadline", deadline.Add(-time.Second), true)
 	requireCreation("over an existing disk", deadline.Add(-time.Second), false)
+
+	_, err = files.AdoptSettings("grantd-5", []*pb.GetStatusResponse{{Settings: `{"disable_leases":true}`}})
+	testutil.RequireNoError(t, err)
+	template, err := files.loadTemplate()
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, "adoption of the chart's settings", template.DisableLeases, false)
 
 	_, err = files.ExportHelmValues("other", time.Time{})
 	testutil.RequireEqual(t, "refusal of another release", strings.Contains(fmt.Sprint(err), "other-0, other-1"), true)

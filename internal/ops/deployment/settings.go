@@ -1,7 +1,9 @@
 package deployment
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"slices"
 	"strconv"
@@ -15,6 +17,10 @@ import (
 // should have, given the statuses of the running nodes. Operators edit the nodes' own files, so
 // the template alone is outdated. It returns what the operator must still review or copy.
 func (d Deployment) AdoptSettings(name string, statuses []*pb.GetStatusResponse) (notes []string, err error) {
+	// A copy of the chart's settings would stay in effect after the operator has removed them from its values.
+	if errors.Is(checkAbsent(d.joinPath(helmFileName)), fs.ErrExist) {
+		return []string{"On Kubernetes, put the files in " + d.GetNodeDirectory(name) + " instead, and apply `grantd helm-values`."}, nil
+	}
 	var reported []config.Settings
 	for _, status := range statuses {
 		if status.GetSettings() == "" {
