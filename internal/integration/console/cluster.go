@@ -3,7 +3,6 @@ package console
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
@@ -30,8 +29,8 @@ type bar struct {
 type nodeRow struct {
 	*pb.NodeStatus
 	IsLeader, IsStandby bool
-	// Zone and Proof are empty if the node gave no status.
-	Zone, Proof string
+	// Zone is empty if the node has none or gave no status.
+	Zone string
 	// Health is "healthy", "unknown" or a doctor.Severity, and a class in the style sheet.
 	Health string
 	// Clock is nil without live evidence.
@@ -129,8 +128,8 @@ func newClusterView(status *pb.GetStatusResponse) clusterView {
 		name := node.GetNode().GetName()
 		own := findStatus(status, name)
 		view.Nodes = append(view.Nodes, nodeRow{
-			IsStandby: view.Membership != nil && slices.Contains(view.Membership.StandbyVoters, name),
-			Zone:      own.GetProof().GetZone(), Proof: strings.ReplaceAll(doctor.FormatProofKind(own), "_", " "),
+			IsStandby:  view.Membership != nil && slices.Contains(view.Membership.StandbyVoters, name),
+			Zone:       own.GetProof().GetZone(),
 			NodeStatus: node, IsLeader: name == status.GetLeader(), Health: getHealth(view.Diagnosis, own, name),
 			Clock: clockAxis.newBar(node.GetInterval(), status.GetInterval()), Lag: highestIndex - getAppliedIndex(node),
 		})
