@@ -147,4 +147,5 @@ The [glossary](../docs/glossary.md) defines the terms. An entry's figures, names
 |  | [polaris-0.3.0-and-0.4.0](measurements/polaris-0.3.0-and-0.4.0.md) | Is version 0.4.0 slower than 0.3.0? |
 |  | [clock-settings](measurements/clock-settings.md) | What does `may-freeze` cost against `continuous` at full size? |
 |  | [vm-workloads](measurements/vm-workloads.md) | What do `polaris-vm` and `global` measure at a small scale? |
+|  | [confirmation-and-writes-short-runs](measurements/confirmation-and-writes-short-runs.md) | How far are `polaris-vm` and the write rate from their targets in short runs? |
 |  | [polaris-before-six-voters](measurements/polaris-before-six-voters.md) | Did the first changes after 0.4.0 slow `polaris`? |
