@@ -30,7 +30,21 @@ These were compared by reasoning, except where a test is named.
 | Does a promotion change the node list or the membership first? | Either | The node list, by an ordinary `PutNode`. The promotion is then an expansion, survives any leader, and every log with its first entry knows that a cold start needs six. |
 | When do sync leases end? | When all five have applied the promotion, or at each voter's own apply | Its own apply. The first needs a further replicated step, and never ends if a voter dies. |
 | When does a frozen voter give up its Raft ID? | When three voters have run more, as among five, or when it can get a new one | When it can get a new one. The first version kept the rule of five, and a test on real processes found that not even `confirm-disks` ended the outage. |
+| When does a promotion's joint membership start? | At once, or when all voters have answered the new one | When they have. Voters ignore a new voter for about 100 ms. In the first version, a site's loss in that time left no quorum that could restore the trust. |
 | Does the new voter get the audit archive first? | Before, or afterwards | Afterwards, like a replaced voter. The five existing copies remain. |
+
+## Measurements
+
+`bench --workload polaris-vm --scale 0.02 --check-rate 8000 --write-rate 200 --duration 30s --faults lose-site-and-reboot --remote-standby` ran on seven to nine cores of an overloaded machine.
+It cuts a site's power, reboots a third voter 5 s later, and then boots the site. No run had a wrong answer, and 4 to 48 of 240,000 checks failed.
+
+| A voter honors a lease for | Longest revoke in ms, by lost site |
+|---|---|
+| 800 ms, as among five voters | a: 893; b: 885; c: 1,114, 1,049 and 1,212 |
+| 600 ms | a: 737; b: 713; c: 680 and 672 |
+
+The runs did not alternate. A lease is held for 400 ms, and the second 400 ms cover only a caller's stopped clock, which the default settings never use. Six voters therefore omit half of it.
+410 ms would be safe too, but the same duration sets how long a holder may lag, and that was not measured.
 
 ## The limits of five voters, on six
 

@@ -99,3 +99,15 @@ func TestYoungImageAndARestoreAmongSixVotersReviveNoGrant(t *testing.T) {
 		s.requireReason(target, pb.Reason_REVOKED, s.cluster.Voters...)
 	})
 }
+
+// TestLongPauseOfThreeOfFiveReplicasWaitsForAFourth has the faults of TestLongPauseOfFourOfSixReplicasCostsNoRaftID.
+func TestLongPauseOfThreeOfFiveReplicasWaitsForAFourth(t *testing.T) {
+	runScenario(t, scenarioOptions{cluster: devcluster.Options{MayFreeze: true, OmitOutageDeclaration: true}}, func(s *scenario) {
+		previousIDs := s.getRaftIDs(voters...)
+		s.pauseSurvivors()
+		s.requireExplanation("c1", "a fourth voter", "grantd recover confirm-disks")
+		s.requireUndecided(s.live, "b1", "b2", "c1")
+		s.injectEach("start", "a1", "a2")
+		s.requireResumed(previousIDs, voters...)
+	})
+}

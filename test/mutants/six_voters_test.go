@@ -64,6 +64,12 @@ var sixVoterMutants = []mutant{
 		expectedFailure: `not waiting for the confirmation`,
 	},
 	{
+		name:            "promotion starts before the new voter is trusted",
+		edits:           []edit{{resizePath, "&& !l.advancePromotion(additions[0])", "&& false"}},
+		scenario:        "TestSiteLossDuringAPromotionStopsNoService",
+		expectedFailure: `a write through the healthy`,
+	},
+	{
 		name:            "sync leases outlast a promotion",
 		edits:           []edit{{"protocol/synclease/guard.go", "g.Guard = newObserver(g.config, current)", ""}},
 		scenario:        "TestPromotionInterruptsNoCallAndEndsSyncLeases",

@@ -5,7 +5,6 @@ package sim
 import (
 	"fmt"
 	"math"
-	"slices"
 	"testing"
 	"time"
 
@@ -331,9 +330,7 @@ func TestVotersThatMissAPromotionCatchUp(t *testing.T) {
 	s := newPromotionScenario(t)
 	leader := s.getLeader()
 	s.clients.sendWrite(leader, adminSubject, s.newPromotion(), ignoreWrite)
-	s.requireCondition("the sixth voter in the list of nodes", func() bool {
-		return slices.ContainsFunc(leader.getStatus().Nodes, func(node *pb.NodeStatus) bool { return node.Node.Name == "c2" && node.Node.Voter })
-	})
+	s.requireCondition("the joint membership", func() bool { return leader.getStatus().Membership.Changing })
 	s.isolateNodes("a1", "a2")
 	s.runFor(failoverTimeout)
 	s.requireMemberCount(s.machines[2:], 4)
@@ -356,7 +353,25 @@ func TestRepliesOfSixVotersRequireTheirMembership(t *testing.T) {
 		return false
 	}
 	s.requireWrite(s.machines[0], s.newPromotion())
-	if s.runFor(2 * time.Second); replyCount == 0 {
+	if s.runFor(reductionTimeout); replyCount == 0 {
 		t.Error("no voter of the six sent a reply")
+	}
+}
+
+// The first delays cover the change of the node list, and the others the joint membership.
+func TestSiteLossDuringAPromotionStopsNoService(t *testing.T) {
+	for _, site := range []string{"a", "b"} {
+		for _, milliseconds := range []time.Duration{30, 60, 90, 120, 1590, 1620, 1650, 1680, 1710, 1770} {
+			t.Run(fmt.Sprint(site, "/", milliseconds*time.Millisecond), func(t *testing.T) {
+				s := newPromotionScenario(t)
+				// The voters trust no check replica whose link they have not had since their own start.
+				s.getMachine("c2").bootMachine()
+				s.requireReady(s.machines...)
+				s.clients.sendWrite(s.getLeader(), adminSubject, s.newPromotion(), ignoreWrite)
+				s.runFor(milliseconds * time.Millisecond)
+				s.stopVoters(site+"1", site+"2")
+				s.verifyService(s.getOthers(s.getMachines(site+"1", site+"2")...))
+			})
+		}
 	}
 }

@@ -209,7 +209,7 @@ func TestLongFreezeOfANeededVoterEndsWithAConfirmationOrTheMissingVoters(t *test
 				s.expectNoMajority(running, target)
 				if hasOperator {
 					if failure := s.confirmDisks(s.getMachine("a2")); failure != nil {
-						t.Fatal(failure)
+						t.Fatalf("a2 is not waiting for the confirmation: %v", failure)
 					}
 					s.requireReady(running...)
 					s.runFor(failoverTimeout)

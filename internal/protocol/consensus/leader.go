@@ -35,6 +35,9 @@ type Leader struct {
 	silentSince map[string]clock.Ticks
 	// reductionIndex is the end of the log when a reduction became due, or 0.
 	reductionIndex uint64
+	// promotionIndex is an applied index whose node list has a sixth voter, or 0. All voters had applied it at promotionKnownAt.
+	promotionIndex   uint64
+	promotionKnownAt clock.Ticks
 }
 
 func newLeader(r *Raft, acknowledgements *synclease.Acknowledgements) *Leader {

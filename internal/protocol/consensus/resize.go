@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"slices"
 
 	"polaris.example/grantd/internal/model"
@@ -112,12 +113,29 @@ func (l *Leader) expandMembership() {
 		}
 		additions = append(additions, addition)
 	}
-	// A promotion is not urgent, so it waits for all five voters.
-	minSpareCount := 0
-	if faults := l.member.Quorum.GetFaultModel(); faults.VoterCount == model.DefaultVoterCount {
-		minSpareCount = faults.GetMaxMissingCount()
+	if l.member.Quorum.GetFaultModel().VoterCount == model.DefaultVoterCount && !l.advancePromotion(additions[0]) {
+		return
 	}
-	if slices.ContainsFunc(additions, l.isReady) && membership.CountSpareVoters(current, l.isReady) >= minSpareCount {
+	if slices.ContainsFunc(additions, l.isReady) && membership.CountSpareVoters(current, l.isReady) >= 0 {
 		l.proposeChange(membership.EnterExpansion(current, additions))
 	}
+}
+
+// promotionDelay exceeds the second after which a node reports a link as missing, by the delay of that report.
+const promotionDelay = 1500 / clock.MillisecondsPerTick
+
+// advancePromotion reports whether all five voters have answered learner since they have known its node as a voter. A voter ignores
+// a new voter until a quorum has restored its trust, and after the loss of a site the joint membership would have no quorum for that.
+func (l *Leader) advancePromotion(learner *wire.Member) bool {
+	cluster := l.replica.GetCluster()
+	l.promotionIndex = cmp.Or(l.promotionIndex, l.member.AppliedIndex)
+	isUnprepared := func(member *wire.Member) bool {
+		return member.Role == wire.Member_VOTER && (!l.isReady(member) || cluster.Peers.GetPeer(member.Node).AppliedIndex < l.promotionIndex)
+	}
+	if slices.ContainsFunc(l.member.Membership.Members, isUnprepared) {
+		return false
+	}
+	l.promotionKnownAt = cmp.Or(l.promotionKnownAt, cluster.Now)
+	peer := cluster.Peers.GetPeer(learner.Node)
+	return peer.RequestedAt > l.promotionKnownAt+promotionDelay && len(peer.UnlinkedVoters) == 0
 }
