@@ -20,7 +20,8 @@ func getFenceDelay(cluster election.Cluster) clock.Ticks { return fenceDelay + 4
 func (d *recoveryDriver) isFenced() bool {
 	ignoresVoter := len(d.node.links.listIgnoredVoters(d.node.getCluster())) > 0
 	needsFourthVoter := d.node.member.syncLeases.GetBlockedDuration(d.node.tick) > getFenceDelay(d.node.getCluster())
-	return d.node.tick-d.quorumLostAt > getFenceDelay(d.node.getCluster()) && (ignoresVoter || needsFourthVoter || d.node.member.missedTime != nil)
+	return d.node.tick-d.quorumLostAt > getFenceDelay(d.node.getCluster()) &&
+		(ignoresVoter || needsFourthVoter || d.node.member.missedTime != nil)
 }
 
 // getFenceReport returns false unless the possibility of a memory image keeps the member from a quorum.
