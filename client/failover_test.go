@@ -225,7 +225,8 @@ func TestHedgeWaitsLongerInAClusterWithDistantSites(t *testing.T) {
 	f, local, remote := newTestFailover(revocationHedging, false)
 	local.extraDelay.Store(int64(130 * time.Millisecond))
 	f.selectNext(start)
-	if f.selectHedge(local, start+expectedDelay-1, expectedDelay-1) != nil || f.selectHedge(local, start+expectedDelay, expectedDelay) != remote {
+	if f.selectHedge(local, start+expectedDelay-1, expectedDelay-1) != nil ||
+		f.selectHedge(local, start+expectedDelay, expectedDelay) != remote {
 		t.Errorf("expected the first hedge after %v", expectedDelay)
 	}
 }

@@ -76,8 +76,20 @@ func TestPromotedClusterIsOperatedWhileReducedAndRestored(t *testing.T) {
 	for _, name := range voters {
 		directory := d.machines[name].directory
 		harness.RequireNoError(t, os.RemoveAll(filepath.Join(directory, "data")))
-		harness.RequireCommand(t, "backup", "restore", backupPath, "--cluster-id", "restored", "--nodes-from", filepath.Join(d.directory, "template.json"),
-			"--admin-cert-file", recoveryPrefix+".crt", "--config", filepath.Join(directory, "config.json"))
+		harness.RequireCommand(
+			t,
+			"backup",
+			"restore",
+			backupPath,
+			"--cluster-id",
+			"restored",
+			"--nodes-from",
+			filepath.Join(d.directory, "template.json"),
+			"--admin-cert-file",
+			recoveryPrefix+".crt",
+			"--config",
+			filepath.Join(directory, "config.json"),
+		)
 		d.startMachine(name, directory)
 	}
 	asRecovery := []string{"--cert-file", recoveryPrefix + ".crt", "--key-file", recoveryPrefix + ".key"}

@@ -33,7 +33,10 @@ var timingRules = []struct{ inequality, reason string }{
 		"2*(lease.continuousHeldDuration+peers.MaxExtraDelay)/clock.driftDivisor < lease.continuousHonoredDuration-lease.continuousHeldDuration",
 		"a grantor also honors the longest lease for longer than its holder uses it",
 	},
-	{"lease.continuousHonoredDuration + peers.MaxExtraDelay <= lease.MaxHonoredDuration", "no measurement makes a lease outlast a restart wait"},
+	{
+		"lease.continuousHonoredDuration + peers.MaxExtraDelay <= lease.MaxHonoredDuration",
+		"no measurement makes a lease outlast a restart wait",
+	},
 	{"lease.continuousHeldDuration + peers.MaxExtraDelay < check.maxLeaseAge", "a replica with the longest lease is ready"},
 	{
 		"witness.PollInterval + lease.continuousHeldDuration + peers.MaxExtraDelay < clock.preferredAgeLimit",
