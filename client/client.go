@@ -73,7 +73,9 @@ func New(config Config) (*Client, error) {
 	c.startCertificatePolling(servers)
 	c.router.needsStandbys.Store(!config.DisableRemoteStandby)
 	c.router.setEndpoints(config.Endpoints)
-	c.goroutines.Go(func() { c.pollRetirements(retirements) })
+	if !config.Plaintext {
+		c.goroutines.Go(func() { c.pollRetirements(retirements) })
+	}
 	if !config.DisableDiscovery {
 		c.goroutines.Go(c.runDiscovery)
 	}

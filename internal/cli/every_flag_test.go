@@ -33,6 +33,9 @@ func TestEveryFlagRefusesASecondValueAndAnEmptyValue(t *testing.T) {
 			if !found {
 				values = [2]string{"10", "20"}
 			}
+			if flag.Name == "context" {
+				values = [2]string{`{"a":1}`, `{"a":2}`}
+			}
 			requireCommand(t, "", append(path, prefix+values[0], prefix+values[1], "--help"), 2, "takes one value")
 		}
 	})

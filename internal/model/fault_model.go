@@ -3,8 +3,10 @@ package model
 import pb "polaris.example/grantd/api/grantdv1"
 
 const (
-	// A deployment has DefaultVoterCount or MaxVoterCount voters.
-	DefaultVoterCount, MaxVoterCount = 5, 6
+	// DefaultVoterCount is the number of voters of the smallest deployment.
+	DefaultVoterCount = 5
+	// MaxVoterCount is the only other number of voters that a deployment can have.
+	MaxVoterCount = 6
 	// MaxFaultyVoterCount is how many voters may be wrong at the same time without knowing it: their witnesses sign
 	// a wrong time, their machines were frozen, or they resumed from memory images. It does not depend on the number of voters.
 	MaxFaultyVoterCount = 2

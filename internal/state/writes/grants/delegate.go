@@ -168,7 +168,7 @@ func (o delegateOperation) resolveValidityWithin(parent entity.Validity, floor m
 // describeLiteralAsterisk completes the message that parent does not cover child, if their texts suggest that it does.
 func describeLiteralAsterisk(parent, child model.Pattern) string {
 	if child.HasWildcards && model.NewPattern(parent.Text).Covers(child) {
-		return `, whose "*" is from version 0.1.0 and matches only itself`
+		return `, whose "*" is from the first release and matches only itself` // Audit hashes cover this text.
 	}
 	return ""
 }
