@@ -6,13 +6,18 @@ The targets of version 0.5.0, and how far each is met. Figures are medians of th
 
 | Target | State |
 |---|---|
-| `polaris` no worse than 0.4.0 | **Not compared in one run.** At 66df389: p99 0.94 ms and 96 µs per check. Version 0.4.0 on another machine: 0.99 ms and 91 µs. Compare first. |
+| `polaris` no worse than 0.4.0 | Met at 05702d01: p99 0.94 against 0.95 ms. Not compared since confirmation and policy. |
 | `polaris --may-freeze`: no failed check, also at twice the load | Met through the SDK. Twice the load and gRPC had one 30 s run each, at 300,000 grants. |
 | The same through JSON | **Missed.** 4 of 599,878 failed in one short run on a busy machine. |
 | The same: p99 55 ms | Met on a quiet machine: 51.2 to 51.7 ms. An earlier commit had 53, 69 and 60 ms, at 1%, 25% and 17% steal. See [clock-settings](measurements/clock-settings.md). |
 | The same: 1.2 times the CPU of `polaris` | **Not shown.** 1.26 by the medians of the noisy runs, and 1.18 in their one quiet pair. The quiet runs took 101 µs, with no `continuous` run beside them. |
-| `polaris-vm`, `global` and their faults | The workloads exist, and run with five voters and no confirmer. Six voters and confirmation are not built. `global` has run only at scale 0.003 or less. |
-| Writes, recovery, overload, the one-hour soak, leases at 400 ms | Not begun |
+| `polaris-vm` at 1.5 times the p99 and CPU of `polaris` | **Missed** in [15 s runs](measurements/confirmation-and-writes-short-runs.md) at 1fffbb30: 3.1 and 1.9 times through the SDK, and JSON failed up to 393 checks. Two later fixes are not in those runs. |
+| 3 ms with 1 ms between zones | **Missed:** 6.9 ms in the same runs |
+| Freezes; a site's loss and a reboot | Only at small scale: 0.004% failed; no revoke over 737 ms |
+| `global` | Only at scale 0.003 on busy cores: revoke p99 532 ms at best |
+| 35 µs per write; 30,000 writes/s | **Missed:** about 50 µs, and 90 to 120 under churn; 15,200 to 17,700 writes/s. The default quota is unchanged. |
+| Leases at 400 ms | Built. Two faults at that distance can stall writes for over 3 s. |
+| Bulk load, recovery, overload, the one-hour soak, the cost of policy | Not measured |
 
 ## Correctness
 
@@ -23,11 +28,13 @@ The targets of version 0.5.0, and how far each is met. Figures are medians of th
 | A restore from the archived log has the lost cluster's digest | Met, over four seeded histories and once on real processes |
 | One record of nodes, keys and authorities | Built. JSON clients, and an SDK before its first fetch, still trust a replaced server key. |
 | People | Built. A certificate and a sign-in are one person only after `person link`. |
-| The history checker reports no violation under both settings | No wrong check, lost write or session in 1.9M checks and 482 faults. It reported 150 other findings: 119 from `all_actions` during an upgrade, fixed since; 23 gaps on overloaded cores; 6 that its model lacks; 2 expired cursors. |
+| The history checker reports no violation under both settings | 13 clean runs with 3.8M checks, on five and six voters, after two errors of its model were repaired |
 | Open | The rows under "Open bugs" in [the known issues](../docs/known-issues.md), and two versions of an entry after reboots. Only some have an expected-failure test. |
-| Requested access survives a move between teams | **Partly.** It is revoked if the remaining membership ends before the grant. `replacePath` should shorten the grant instead. No test records that yet. |
+| Requested access survives a move between teams | Met. It is shortened to the remaining membership. |
 | An independent tester has tried each fix | **Not** the authorization table, the console's fixes, paging, or sessions through an agent and the middleware. The fixes of people got only a rerun of their scripts. |
-| 100,000 seeds | Not run |
+| 100,000 seeds | About 5,000 with six voters, of which 200 ran on the final protocol. All would take 42 core-hours. |
+| Counterparts of the weakened fault tests | Six of seven. The network stall has no latency bound for quorum rounds. |
+| Fixes without a regression test | The panic of a `Plaintext` client, and a repeated `--precondition` |
 
 ## Structure
 
@@ -40,4 +47,5 @@ The targets of version 0.5.0, and how far each is met. Figures are medians of th
 | Tests by behavior | Partly: the simulator's and the SDK's. The history checker takes a grant's path for replaceable whenever `membership_ids` is empty, which is now so for all requested grants. |
 | The manual | The README, known issues, changelog and figures are rewritten. `docs/contributing` is not, and no independent reader has tried the guide to cloud VMs. |
 
-Policy (deny rules, conditions, tenants) and the clients (Helm, other systems, SDKs) are not begun.
+Deny rules, conditions, atomic batches, the Helm chart, other systems, the test server, three SDKs and webhook outcomes are built. No tester has tried the last five.
+Tenants, `apply`, the auditor's questions and Terraform are not begun.

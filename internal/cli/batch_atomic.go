@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/client"
@@ -24,8 +25,15 @@ func addAtomicFlags(command *cobra.Command) *pb.BatchWriteRequest {
 		batch.Preconditions = append(batch.Preconditions, required)
 		return nil
 	})
+	flag := flags.Lookup("precondition")
+	flag.Value = jsonArrayValue{flag.Value}
 	return batch
 }
+
+// jsonArrayValue makes a flag repeatable, which strictValue recognizes by the name of its type.
+type jsonArrayValue struct{ pflag.Value }
+
+func (jsonArrayValue) Type() string { return "jsonArray" }
 
 // runBatch is runWrites for a batch that may be atomic. The refusal of an atomic one then names the line that caused it.
 func runBatch(

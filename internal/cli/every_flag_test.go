@@ -33,7 +33,10 @@ func TestEveryFlagRefusesASecondValueAndAnEmptyValue(t *testing.T) {
 			if !found {
 				values = [2]string{"10", "20"}
 			}
-			if flag.Name == "context" {
+			switch flag.Name {
+			case "max-sign-in-age":
+				values = valuesByType["duration"]
+			case "context":
 				values = [2]string{`{"a":1}`, `{"a":2}`}
 			}
 			requireCommand(t, "", append(path, prefix+values[0], prefix+values[1], "--help"), 2, "takes one value")

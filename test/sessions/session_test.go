@@ -14,6 +14,7 @@ import (
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/client"
 	"polaris.example/grantd/internal/base/testutil"
+	"polaris.example/grantd/internal/dev/devcluster"
 	"polaris.example/grantd/test/harness"
 )
 
@@ -254,9 +255,10 @@ func TestSessionLifetime(t *testing.T) {
 	})
 }
 
+// A filtered watch gets every change of a condition, so this test cannot use the shared cluster.
 func TestFilteredWatchOmitsOtherChanges(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t, harness.GetSharedCluster(t))
+	harness.RunInParallel(t)
+	f := newFixture(t, harness.StartCluster(t, devcluster.Options{RoundTrips: harness.ShortRoundTrips}))
 	check := &pb.CheckRequest{Subject: f.query.Subject, Action: f.query.Action, Resource: f.query.Resource}
 	var grant *pb.Grant
 	for response, err := range f.newClient(f.credentials).WatchCheck(harness.NewContext(t), "", check) {

@@ -53,7 +53,8 @@ type openStreams struct {
 type openStream struct {
 	owner     *openStreams
 	headBytes int
-	// consumedBytes belongs to the handler. Like the other counts, it includes headBytes.
+	// consumedBytes changes under the owner's mutex, because a session's receiver can outlive its handler.
+	// Like the other counts, it includes headBytes.
 	consumedBytes int
 	// queuedBytes, which belongs to the handler too, bounds the responses of a streaming call that grpc-go may still hold.
 	queuedBytes int
@@ -179,6 +180,8 @@ func (o *openStreams) watchTransfers(closeConnection func()) {
 
 func (s *openStream) consumeMessage(byteCount int) {
 	if s != nil {
+		s.owner.mutex.Lock()
+		defer s.owner.mutex.Unlock()
 		s.consumedBytes += messageHeaderBytes + byteCount
 	}
 }
@@ -209,7 +212,10 @@ func (s *openStream) takeRequest(request *admission.Request, err *apierror.Error
 // endHandler makes the headers and the unconsumed input of s uncharged, unless it has taken a request.
 func (s *openStream) endHandler() {
 	if s != nil {
-		s.setChargedBytes(s.consumedBytes - s.headBytes)
+		s.owner.mutex.Lock()
+		consumedBytes := s.consumedBytes
+		s.owner.mutex.Unlock()
+		s.setChargedBytes(consumedBytes - s.headBytes)
 	}
 }
 
