@@ -11,7 +11,9 @@ The targets of version 0.5.0, and how far each is met. Figures are medians of th
 | The same through JSON | **Missed.** 4 of 599,878 failed in one short run on a busy machine. |
 | The same: p99 55 ms | Met on a quiet machine: 51.2 to 51.7 ms. An earlier commit had 53, 69 and 60 ms, at 1%, 25% and 17% steal. See [clock-settings](measurements/clock-settings.md). |
 | The same: 1.2 times the CPU of `polaris` | **Not shown.** 1.26 by the medians of the noisy runs, and 1.18 in their one quiet pair. The quiet runs took 101 µs, with no `continuous` run beside them. |
-| `polaris-vm` at 1.5 times the p99 and CPU of `polaris` | **Missed** in [15 s runs](measurements/confirmation-and-writes-short-runs.md) at 1fffbb30: 3.1 and 1.9 times through the SDK, and JSON failed up to 393 checks. Two later fixes are not in those runs. |
+| `polaris-vm` at 1.5 times the p99 and CPU of `polaris`, with revokes no slower | **Missed** at fde99609, through the SDK, with no failed check. p99: 2.02, 2.11 and 1.82 ms against 0.89, 0.86 and 0.82. CPU: 151, 157 and 150 µs against 97, 96 and 99. Revoke p99: 121 against 116 ms. |
+| The same through the other interfaces | **Missed** in [15 s runs](measurements/confirmation-and-writes-short-runs.md) at 1fffbb30, in which JSON failed up to 393 checks |
+| Memory of `polaris` | Peak RSS is 1,260 MiB at fde99609, and was 1,070 at 05702d01 in a separate run. The cause is not examined. |
 | 3 ms with 1 ms between zones | **Missed:** 6.9 ms in the same runs |
 | Freezes; a site's loss and a reboot | Only at small scale: 0.004% failed; no revoke over 737 ms |
 | `global` | Only at scale 0.003 on busy cores: revoke p99 532 ms at best |
