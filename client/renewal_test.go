@@ -32,7 +32,8 @@ func (c *fakeCluster) renewCertificate() string {
 
 func getPeerSerial(ctx context.Context) string {
 	caller, _ := peer.FromContext(ctx)
-	if chain := caller.AuthInfo.(credentials.TLSInfo).State.PeerCertificates; len(chain) > 0 {
+	info, _ := caller.AuthInfo.(credentials.TLSInfo)
+	if chain := info.State.PeerCertificates; len(chain) > 0 {
 		return chain[0].SerialNumber.String()
 	}
 	return ""

@@ -123,7 +123,7 @@ func TestBenchNamesABadFlagValue(t *testing.T) {
 	for flag, value := range map[string]string{
 		"--workload": "polaris2", "--target": "redis", "--interface": "soap", "--consistency": "eventual", "--faults": "flood", "--shards": "-4",
 		"--grants": "-5", "--duration": "-1s", "--check-rate": "NaN", "--write-rate": "-3", "--connections": "-7", "--first-core": "-9",
-		"--groups": "-6", "--scenarios": "quiet", "--scale": "-0.5", "--hosts": "-2", "--voters": "6", "--confirmer-count": "3",
+		"--groups": "-6", "--scenarios": "quiet", "--scale": "-0.5", "--hosts": "-2", "--voters": "7", "--confirmer-count": "3",
 		"--check-replicas": "-8", "--zone-rtt": "-1ms", "--write-cost-duration": "-2s",
 	} {
 		if result := harness.RunCommand(t, "bench", flag+"="+value); result.ExitCode != 2 || !strings.Contains(result.Stderr, value) {

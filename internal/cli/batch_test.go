@@ -48,3 +48,14 @@ func TestBatchAcceptsTheTimesAndLineEndsOfAnImport(t *testing.T) {
 	}
 	requireCommand(t, fmt.Sprintf(format, "2030-01-31 15:04"), []string{"batch"}, 2, "--time-zone")
 }
+
+func TestBatchSendsEveryPrecondition(t *testing.T) {
+	api := startFakeAPI(t)
+	requireCommand(t, `{"grant": {"subject": "a", "actions": ["read"], "resource": "b", "ttl": "900s"}}`, []string{
+		"batch", "--atomic", "--precondition", `{"grant_id": "g_1"}`, "--precondition", `{"group": "g", "subject": "a", "absent": true}`,
+	}, 1, "GRANT_NOT_FOUND")
+	sent := api.swapLastWrite(nil).(*pb.BatchWriteRequest).GetWrites()[0].GetAtomicWrite().GetPreconditions()
+	if len(sent) != 2 || sent[0].GetGrantId() != "g_1" || sent[1].GetGroup() != "g" || !sent[1].GetAbsent() {
+		t.Errorf("the preconditions are %v, expected both in their order", sent)
+	}
+}

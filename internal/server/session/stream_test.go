@@ -34,6 +34,8 @@ func TestConfirmationFollowsTheUpdatesOfEveryAcknowledgedWrite(t *testing.T) {
 	runWithFixture(t, func(f *fixture) {
 		const sessionCount = 5 * sliceSessionCount
 		s, grant := f.openSessions("alice", sessionCount)
+		// Registrations are queued only after the proof, so this count does not depend on the order in which the stream selects events.
+		testutil.RequireEqual(f, "updates before the confirmation", s.confirmedUpdateCount, sessionCount)
 		f.ExpectWrite("admin", f.NewRevoke(grant), statetest.Succeeded)
 		f.acknowledgeWrites()
 		advanceTime(time.Second)
