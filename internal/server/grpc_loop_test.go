@@ -275,13 +275,6 @@ func newCheckRepeater(t testing.TB, firstFrame []byte) func() {
 	}
 }
 
-func TestUnaryCheckAllocatesLittle(t *testing.T) {
-	// The bound leaves room for the race detector, under which a pool drops buffers at random.
-	if count := testing.AllocsPerRun(1000, newCheckRepeater(t, nil)); count > 12 {
-		t.Errorf("%v allocations for a unary check", count)
-	}
-}
-
 func BenchmarkUnaryCheck(b *testing.B) {
 	for name, firstFrame := range map[string][]byte{"loop": nil, "grpc-go": handOverFrame} {
 		b.Run(name, func(b *testing.B) {

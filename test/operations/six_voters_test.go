@@ -10,7 +10,10 @@ import (
 )
 
 func TestDoctorAndStatusFollowProofsAndTheMembership(t *testing.T) {
-	cluster := harness.StartCluster(t, devcluster.Options{RoundTrips: harness.ShortRoundTrips, VoterCount: 6, MayFreeze: true, ConfirmerCount: 1})
+	cluster := harness.StartCluster(
+		t,
+		devcluster.Options{RoundTrips: harness.ShortRoundTrips, VoterCount: 6, MayFreeze: true, ConfirmerCount: 1},
+	)
 	t.Setenv("GRANTD_DIRECTORY", cluster.Directory)
 	for _, c := range []struct{ steps, findings, tolerance, proof string }{
 		{"", "", "A quorum is 4 of the 6 voters. The cluster tolerates 2 more", "Checks at a1, a2, b1, b2, c1, c2 use a confirmation"},
