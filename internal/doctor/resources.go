@@ -10,7 +10,8 @@ import (
 
 // The thresholds equal those of deploy/prometheus/alerts.yml.
 const (
-	minDiskPercent         = 15
+	// MinDiskPercent is the available share of a file system below which a node has the finding disk_low.
+	MinDiskPercent         = 15
 	minCertificateLifetime = 30 * 24 * time.Hour
 )
 
@@ -56,9 +57,9 @@ func (s *diagnosisState) examineReserves(status *pb.GetStatusResponse) {
 	switch {
 	case status.GetResources().GetDiskLow():
 		s.AddFinding(Critical, "resources_low", node, "The available disk space is below its reserve"+effect, diskStep+reference)
-	case status.GetDiskAvailableBytes()*100 < status.GetDiskSizeBytes()*minDiskPercent:
+	case status.GetDiskAvailableBytes()*100 < status.GetDiskSizeBytes()*MinDiskPercent:
 		s.AddFinding(Warning, "disk_low", node,
-			fmt.Sprintf("Less than %d%% of the data directory's file system is available.", minDiskPercent), diskStep)
+			fmt.Sprintf("Less than %d%% of the data directory's file system is available.", MinDiskPercent), diskStep)
 	case status.GetDiskSizeBytes() > 0 && status.GetDiskAvailableBytes() < status.GetResources().GetStateSizeBytes():
 		s.AddFinding(Warning, "disk_low", node, "The available disk space is less than the size of the state.", diskStep)
 	}

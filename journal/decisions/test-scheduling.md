@@ -24,7 +24,7 @@ CI could run eight race-built clusters, about 24 cores before any request, besid
 **Wrong guess: one event loop per core makes a cluster expensive on a large machine.** The cost hardly depends on `GOMAXPROCS`.
 
 **The raised priority of the check processes makes an overload worse.** Two race builds of `TestSessionLifetime` ran side by side on the same overloaded cores, three times.
-With `CAP_SYS_NICE`, 8, 6 and 7 of ten subtests failed. Without it, 2, 3 and 4 did. The mechanism is not established. `test_race` drops the capability, and `test_integration` keeps it.
+With `CAP_SYS_NICE`, 8, 6 and 7 of ten subtests failed. Without it, 2, 3 and 4 did. The mechanism is not established. `test_race_processes` drops the capability, and `test_integration` keeps it.
 
 ## Was a session wrongly ended?
 
@@ -53,3 +53,36 @@ without adding the other integration tests to that run.
 
 With a warm build cache, `go test -count=1 ./...` then took 310 s on two cores of a machine that was otherwise overloaded (one run). A run before the last
 eight files were tagged took 298 s, so their gain is not established.
+
+## The duration of CI
+
+A run took 2,838 s on 32 cores: 1,341 s for the steps that ran side by side, which kept every core busy, and 1,496 s for the serial ones. The goal is 1,680 s.
+
+**The disk.** Four tests failed in that run by timeout, two of them after 3 minutes per subtest. They expect `doctor` to find nothing, and it reported `disk_low`, because less than 15% of the disk was available.
+Two of them fail the same way on a `tmpfs` that is 85% full, and all four pass with enough space. They now check the disk first. CI itself had added to the disk's
+use: each of the 416 mutants leaves about 28 MB or more in the build cache. The mutants now have a cache of their own, which is deleted after their step.
+
+**One mutant's build.** These are CPU seconds for a change in `protocol/recovery`, from one or two samples each on a loaded machine.
+
+| Options | Total | The simulator's package |
+|---|---|---|
+| Before | 17.6 to 18.6 | 11.4 |
+| `GOGC=off` | 13.4 | |
+| `GOGC=400`, `GOMAXPROCS=1` | 12.4 | |
+| `GOGC=400`, and `-dwarf=false` for the simulator's package | 15.0 | 8.6 |
+| **The same with `-l`** | 10.0 | 3.9 |
+| The same with `-N -l` | 9.1 | 3.4 |
+
+Four seeds ran in 5.6 s with inlining in the simulator's package and in 4.7 s without, so `-l` has no measurable cost. `-N` gains too little to risk one.
+
+**Work that was done more than once.** The `go` command shares only finished work with another one. On an empty cache, the first 32 mutants each compiled the same libraries, which take about 250 s
+of CPU time, and so did the linter, the simulator and `build_tests`. Now one command compiles them while the others wait. `build_tests` also linked every test binary twice, although Go caches no link, and
+`go test` ran vet again for each set of flags. The gains of these three changes were not measured separately.
+
+**Overlap.** The serial steps leave most cores idle.
+
+| Option | Result |
+|---|---|
+| Continue all steps of the first phase during the unit tests | Rejected on paper: the mutants write gigabytes, which delays the `fsync` of a test whatever their priority. |
+| Run anything beside the clusters | Rejected on paper, for the reasons at the top of this file. |
+| **Continue the models and the simulator at the lowest priority during the unit tests** | They only compute. They also get half as many processes as there are cores, instead of eight. |

@@ -87,10 +87,17 @@ func TestEveryPatternOccursOnce(t *testing.T) {
 }
 
 func TestSimulatorCatchesMutant(t *testing.T) {
+	// Builds that run side by side share nothing that is not in the cache yet, so the first mutant of each package builds its original.
+	builtPackages := map[string]bool{}
 	for _, m := range mutants {
 		t.Run(m.name, func(t *testing.T) {
+			testPackage := cmp.Or(m.testPackage, "dev/sim")
+			if !builtPackages[testPackage] {
+				builtPackages[testPackage] = true
+				buildTests(t, testPackage, nil)
+			}
 			t.Parallel()
-			executable, expected := buildTests(t, cmp.Or(m.testPackage, "dev/sim"), m.edits), regexp.MustCompile(m.expectedFailure)
+			executable, expected := buildTests(t, testPackage, m.edits), regexp.MustCompile(m.expectedFailure)
 			if m.scenario == "" {
 				if !m.searchSeeds(t, executable, expected, maxSeedCount) {
 					t.Errorf("no seed failed with %q", expected)
@@ -151,21 +158,11 @@ func buildTests(t *testing.T, testPackage string, edits []edit) string {
 	}
 	overlayPath, executable := filepath.Join(directory, "overlay.json"), filepath.Join(directory, "sim.test")
 	writeFile(t, overlayPath, string(overlay))
-	command := exec.CommandContext(
-		t.Context(),
-		"go",
-		"test",
-		"-c",
-		"-vet=off",
-		"-tags=integration",
-		"-ldflags=-s",
-		"-overlay",
-		overlayPath,
-		"-o",
-		executable,
-		"./internal/"+testPackage,
-	)
-	command.Dir = moduleRoot
+	// Without inlining, the simulator's own package compiles in half the time and runs no slower.
+	command := exec.CommandContext(t.Context(), "go", "test", "-c", "-vet=off", "-tags=integration", "-ldflags=-s",
+		"-gcflags=all=-dwarf=false", "-gcflags=./internal/dev/sim=-dwarf=false -l",
+		"-overlay", overlayPath, "-o", executable, "./internal/"+testPackage)
+	command.Dir, command.Env = moduleRoot, append(os.Environ(), "GOGC=400")
 	if output, err := command.CombinedOutput(); err != nil {
 		t.Fatalf("the mutant does not compile: %v\n%s", err, output)
 	}

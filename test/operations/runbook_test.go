@@ -31,6 +31,7 @@ type runbook struct {
 }
 
 func newRunbook(t *testing.T) *runbook {
+	harness.RequireAvailableDisk(t)
 	root, err := filepath.Abs(repositoryRoot)
 	harness.RequireNoError(t, err)
 	r := &runbook{T: t, root: root, directory: t.TempDir(), blocksByHeading: map[string][]string{}, unusedHeadings: map[string]bool{}}

@@ -14,6 +14,7 @@ import (
 )
 
 func TestClusterPageAgreesWithDoctor(t *testing.T) {
+	harness.RequireAvailableDisk(t)
 	s := startConsoleSession(t, harness.StartCluster(t, devcluster.Options{RoundTrips: harness.ShortRoundTrips}), false)
 	requireDiagnosis := func(healthyCount int, fragments ...string) {
 		t.Helper()

@@ -29,6 +29,7 @@ import (
 // TestConsoleDeployment shares one cluster and one browser. Nodes a1 and a2 are behind nginx, and b1 trusts a second provider.
 func TestConsoleDeployment(t *testing.T) {
 	harness.RunInParallel(t)
+	harness.RequireAvailableDisk(t)
 	f := &fixture{cluster: harness.StartCluster(t, devcluster.Options{RoundTrips: harness.ShortRoundTrips})}
 	proxyURL := startNginx(t, f.cluster)
 	settings := f.startProvider(t, proxyURL+console.CallbackPath)
