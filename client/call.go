@@ -99,7 +99,9 @@ func (v *invocation[Response]) waitForOutcome() callOutcome[Response] {
 			v.removeAttempt(outcome.replica)
 			outcome.isAmbiguous = outcome.isAmbiguous || failed.isAmbiguous
 			if outcome.err == nil || !isFailoverError(outcome.err) {
-				v.handleSuccess(readClock())
+				now := readClock()
+				v.handleSuccess(now)
+				v.router.hedgeBudget.countResults(now, outcome.replica, 1)
 				return outcome
 			}
 			failed.isAmbiguous, failed.response = outcome.isAmbiguous, cmp.Or(failed.response, outcome.response)
@@ -158,7 +160,6 @@ func (v *invocation[Response]) getProbeInterval() time.Duration {
 func (v *invocation[Response]) startAttempt(target *replica, now time.Duration) {
 	v.latest, v.latestSentAt = target, now
 	v.timer.Reset(v.getProbeInterval())
-	v.router.hedgeBudget.countRequests(now, 1)
 	go func() {
 		stream := v.router.getStream(target)
 		outcome := callOutcome[Response]{err: target.refusal.Load()}

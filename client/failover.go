@@ -78,34 +78,51 @@ func (f *failover) selectHedge(current *replica, now, waited time.Duration) *rep
 	isSuspect := stall > f.hedging.minStall || current.isRefusing() || hasStopped
 	isDue := waited >= current.scaleDelay(f.hedging.slowDelay) ||
 		isSuspect && !target.isRefusing() ||
-		f.hedging.isHedgedNearby && target.getCost(now) <= offSiteCost
-	isMoved := stall >= failedStallDuration && (len(f.tried) == 1 || !target.isDialed() || f.hasOutlivedTried(target, now)) ||
-		hasStopped && stall == 0 && target.overdueSince.Load() == 0 && !target.isRefusing()
-	if isDue && (f.hedging.isBudgetExempt || isMoved || f.router.hedgeBudget.admitAttempt(now)) {
+		f.hedging.isHedgedNearby && target.getCost(now) <= offSiteCost && !f.hasOtherAnsweredSince(current, now-waited)
+	if isDue && (f.hedging.isBudgetExempt || f.isMove(current, target, now) || f.router.hedgeBudget.admitAttempt(now)) {
 		return f.addAttempt(target)
 	}
 	return nil
 }
 
-// hasOutlivedTried reports whether every tried replica is silent while target is not, as after the loss of a site.
-func (f *failover) hasOutlivedTried(target *replica, now time.Duration) bool {
-	isResponsive := func(r *replica) bool {
-		return r.getStall(now) < failedStallDuration
-	}
-	return target.getStall(now) == 0 && target.overdueSince.Load() == 0 && !target.isRefusing() && !slices.ContainsFunc(f.tried, isResponsive)
+// hasOtherAnsweredSince reports whether a replica with an outstanding attempt, other than current, has answered anything since start.
+// The request then waits for a write, a quorum round or a processor, as it would at a third replica.
+func (f *failover) hasOtherAnsweredSince(current *replica, start time.Duration) bool {
+	return slices.ContainsFunc(f.outstanding, func(r *replica) bool { return r != current && r.answeredAt.Load() >= int64(start) })
 }
 
-// selectHedgeTarget returns the best replica that has not been tried. With mustDecide, it prefers one that holds no checks.
+// isMove reports whether a hedge from current to target needs no budget, because it is the only attempt that
+// will be worked on. In an overload every replica can seem to have failed, but then no target qualifies.
+func (f *failover) isMove(current, target *replica, now time.Duration) bool {
+	stall, isDeciding := current.getStall(now), target.overdueSince.Load() == 0 && !target.isRefusing()
+	haveAllStalledFor := func(duration time.Duration) bool {
+		return !slices.ContainsFunc(f.tried, func(r *replica) bool { return r.getStall(now) < duration })
+	}
+	switch {
+	case target.getStall(now) > 0 || time.Duration(target.lastHeartbeatDelay.Load()) > maxMoveBacklog:
+		return false
+	case stall == 0:
+		return f.hedging.isCheck && current.hasStoppedDeciding(now) && isDeciding
+	case stall >= failedStallDuration:
+		return len(f.tried) == 1 || !target.isDialed() || isDeciding && haveAllStalledFor(failedStallDuration)
+	default:
+		// The own site has no responsive replica left, and the reserve may have been spent on finding that out.
+		return f.hedging.isCheck && current.isLocal.Load() && !target.isLocal.Load() && target.hasSpareCapacity(now) && haveAllStalledFor(1)
+	}
+}
+
+// selectHedgeTarget returns the best replica that has not been tried. For a check it prefers
+// one that is not stalled and, with mustDecide, holds no checks.
 func (f *failover) selectHedgeTarget(now time.Duration, mustDecide bool) *replica {
-	best := f.router.selectReplica(now, f.tried)
-	excluded := slices.Clip(f.tried)
-	for target := best; mustDecide && target != nil && !target.isRefusing(); target = f.router.selectReplica(now, excluded) {
-		if target.overdueSince.Load() == 0 && target.isDialed() {
+	if f.hedging.isCheck {
+		if target := f.router.selectEligibleReplica(now, func(r *replica) bool {
+			isWorking := r.isDialed() && !r.isRefusing() && r.getStall(now) == 0 && (!mustDecide || r.overdueSince.Load() == 0)
+			return isWorking && !slices.Contains(f.tried, r)
+		}); target != nil {
 			return target
 		}
-		excluded = append(excluded, target)
 	}
-	return best
+	return f.router.selectReplica(now, f.tried)
 }
 
 // handleFailure returns the replica for an immediate retry, or the delay after which to call

@@ -40,7 +40,8 @@ type fakeCluster struct {
 	serverTLS *tls.Config
 	config    client.Config
 	// isGRPCOnly makes the replicas decline direct streams, as a proxy that terminates TLS does.
-	isGRPCOnly bool
+	isGRPCOnly       bool
+	extraDelayMillis uint32
 	// network is nil unless the test has fake time.
 	network *fakeNetwork
 }
@@ -129,6 +130,9 @@ type fakeReplica struct {
 	// isWatchIdle makes a watch send only its first response.
 	isWatchIdle bool
 
+	// resultDelay postpones the results of checks and no heartbeat, as a quorum round does.
+	resultDelay atomic.Int64
+	isSaturated atomic.Bool
 	// isPaused stops all answers, as SIGSTOP would. dropsChecks still answers heartbeats.
 	isPaused, dropsChecks                                 atomic.Bool
 	refusal                                               atomic.Pointer[apierror.Error]
@@ -254,9 +258,10 @@ func (r *fakeReplica) serveStream(ctx context.Context, stream fakeStream, author
 	send := func(now time.Time, results ...*pb.CheckStreamResult) {
 		sendMutex.Lock()
 		defer sendMutex.Unlock()
-		_ = stream.Send(
-			&pb.CheckStreamResponse{Results: results, Index: 7, EarliestUnixNanos: now.UnixNano() - 1, LatestUnixNanos: now.UnixNano()},
-		)
+		_ = stream.Send(&pb.CheckStreamResponse{
+			Results: results, Index: 7, EarliestUnixNanos: now.UnixNano() - 1, LatestUnixNanos: now.UnixNano(), Saturated: r.isSaturated.Load(),
+			ExtraDelayMillis: r.cluster.extraDelayMillis,
+		})
 	}
 	for {
 		request, err := stream.Recv()
@@ -301,7 +306,11 @@ func (r *fakeReplica) serveStream(ctx context.Context, stream fakeStream, author
 				}
 			}()
 		}
-		if len(results) > 0 && !r.dropsChecks.Load() {
+		switch delay := time.Duration(r.resultDelay.Load()); {
+		case len(results) == 0 || r.dropsChecks.Load():
+		case delay > 0:
+			time.AfterFunc(delay, func() { send(now, results...) })
+		default:
 			send(now, results...)
 		}
 	}

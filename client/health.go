@@ -34,6 +34,10 @@ const (
 	maxSpareBacklog = maxQueueDelay / 3
 	// congestionDuration is the mean time for which new checks avoid a slow replica.
 	congestionDuration = 2 * time.Second
+	// The load of a replica that returns rises linearly for the length of its outage divided by
+	// outagePerSlowStart, and for at most maxSlowStartDuration.
+	outagePerSlowStart   = 4
+	maxSlowStartDuration = 5 * time.Second
 )
 
 // health is what the client knows about one replica. Its stream writes it, and
@@ -65,6 +69,10 @@ type health struct {
 	extraDelay atomic.Int64
 	// refusal is why the replica cannot decide checks; nil if it can.
 	refusal atomic.Pointer[Error]
+	// refusingSince is when refusal was last set after being nil.
+	refusingSince atomic.Int64
+	// returnedAt is when the latest outage ended, and slowStartEnd when the replica gets its full load again.
+	returnedAt, slowStartEnd atomic.Int64
 }
 
 // scaleDelay converts a delay that suits round trips of up to baseRoundTrip to the distances in the replica's cluster.
@@ -111,7 +119,38 @@ func (h *health) getStall(now time.Duration) time.Duration {
 // hasStoppedDeciding holds for a replica without a lease that has lost its quorum and does not refuse yet.
 func (h *health) hasStoppedDeciding(now time.Duration) bool {
 	since := time.Duration(h.overdueSince.Load())
-	return since != 0 && now-since >= failedStallDuration+2*h.getBacklog()
+	return since != 0 && now-since >= h.scaleDelay(failedStallDuration)+2*h.getBacklog()
+}
+
+// setStallStart replaces stalledSince, and returns its previous value.
+func (h *health) setStallStart(now, start time.Duration) (previous time.Duration) {
+	previous = time.Duration(h.stalledSince.Swap(int64(start)))
+	if start == 0 && previous != 0 {
+		h.observeReturn(now, now-previous)
+	}
+	return previous
+}
+
+// observeReturn records the end of a stall or a refusal that has lasted for outage.
+func (h *health) observeReturn(now, outage time.Duration) {
+	if end := int64(now + min(outage/outagePerSlowStart, maxSlowStartDuration)); outage >= failedStallDuration && end > h.slowStartEnd.Load() {
+		h.returnedAt.Store(int64(now))
+		h.slowStartEnd.Store(end)
+	}
+}
+
+func (h *health) hasReturnedAfter(start time.Duration) bool {
+	return h.returnedAt.Load() > max(int64(start), 0)
+}
+
+// getLoadShare returns the share of its usual first attempts that the replica gets while another can take the rest.
+func (h *health) getLoadShare(now time.Duration) float64 {
+	end := h.slowStartEnd.Load()
+	if int64(now) >= end {
+		return 1
+	}
+	start := h.returnedAt.Load()
+	return float64(int64(now)-start) / float64(max(end-start, 1))
 }
 
 func (h *health) observeSaturation(now time.Duration) {
@@ -135,8 +174,12 @@ func (h *health) getCongestionDelay(now time.Duration) time.Duration {
 
 // hasSpareCapacity reports whether the replica decides checks without any sign of an overload.
 func (h *health) hasSpareCapacity(now time.Duration) bool {
-	return int64(now) >= h.saturatedUntil.Load() && h.isMeasured() && !h.isRefusing() &&
-		h.getStall(now) == 0 && !h.hasStoppedDeciding(now) && h.getBacklog() < maxSpareBacklog
+	return int64(now) >= h.saturatedUntil.Load() && h.isMeasured() && h.isResponsive(now) && h.getBacklog() < maxSpareBacklog
+}
+
+// isResponsive reports whether the replica shows no sign of a failure.
+func (h *health) isResponsive(now time.Duration) bool {
+	return !h.isRefusing() && h.getStall(now) == 0 && !h.hasStoppedDeciding(now)
 }
 
 func (h *health) isRefusing() bool { return h.refusal.Load() != nil }
@@ -196,6 +239,18 @@ func (h *health) observeLatency(sample time.Duration) {
 		h.observeRoundTrip(sample)
 	}
 	previous := time.Duration(h.latency.Load())
-	sample = min(sample, 2*previous+time.Millisecond, time.Duration(h.roundTrip.Load())+maxServiceLatency)
+	sample = min(sample, 2*previous+time.Millisecond, h.getMaxLatency())
 	h.latency.Store(int64(previous + (sample-previous)/8))
+}
+
+// raiseLatency takes a latency that consecutive checks have reached. A client with few checks would
+// otherwise need a minute to learn that its replica takes quorum rounds, and probe it for each check.
+func (h *health) raiseLatency(sample time.Duration) {
+	if sample = min(sample, h.getMaxLatency()); int64(sample) > 2*h.latency.Load() {
+		h.latency.Store(int64(sample))
+	}
+}
+
+func (h *health) getMaxLatency() time.Duration {
+	return time.Duration(h.roundTrip.Load()) + h.scaleDelay(maxServiceLatency)
 }

@@ -1,9 +1,6 @@
 package client
 
-import (
-	"sync"
-	"time"
-)
+import "time"
 
 const (
 	// The delays below suit round trips between sites of up to baseRoundTrip. A replica can add up to maxExtraDelay to that.
@@ -17,6 +14,8 @@ const (
 	// no work, so moving its requests adds no load and needs no budget. If the next
 	// replica stalls too, overload is as likely as failure, so only a target without overdue requests needs none.
 	failedStallDuration = 100 * time.Millisecond
+	// maxMoveBacklog exceeds the backlog of a replica that is saturated but in control of its queue.
+	maxMoveBacklog = 2 * maxQueueDelay
 )
 
 // hedgePolicy says when a request is also sent to a second replica.
@@ -41,61 +40,3 @@ var (
 	callHedging        = hedgePolicy{slowDelay: slowCallDelay, minStall: failedStallDuration}
 	revocationHedging  = hedgePolicy{slowDelay: slowCallDelay, minStall: failedStallDuration, isBudgetExempt: true}
 )
-
-const (
-	budgetWindow = time.Second
-	// A window admits minExtraAttemptCount attempts, and one more per requestsPerExtraAttempt requests.
-	minExtraAttemptCount    = 4
-	requestsPerExtraAttempt = 5
-)
-
-// attemptBudget bounds the extra load of hedges and of retries that are unlikely to
-// succeed. It scales with recent traffic and does not accumulate, so that many
-// idle clients cannot save up a burst.
-type attemptBudget struct {
-	mutex                                                 sync.Mutex
-	windowStart                                           time.Duration
-	previousRequestCount, requestCount, extraAttemptCount int
-}
-
-func (b *attemptBudget) countRequests(now time.Duration, count int) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	b.advanceWindow(now)
-	b.requestCount += count
-}
-
-// admitAttempt reports whether the budget admits another attempt, and counts it if so.
-func (b *attemptBudget) admitAttempt(now time.Duration) bool {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	if b.isExhausted(now) {
-		return false
-	}
-	b.extraAttemptCount++
-	return true
-}
-
-// hasAttempt reports whether admitAttempt would succeed.
-func (b *attemptBudget) hasAttempt(now time.Duration) bool {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	return !b.isExhausted(now)
-}
-
-func (b *attemptBudget) isExhausted(now time.Duration) bool {
-	b.advanceWindow(now)
-	return b.extraAttemptCount >= minExtraAttemptCount+max(b.previousRequestCount, b.requestCount)/requestsPerExtraAttempt
-}
-
-func (b *attemptBudget) advanceWindow(now time.Duration) {
-	age := now - b.windowStart
-	if age < budgetWindow {
-		return
-	}
-	b.previousRequestCount = b.requestCount
-	if age >= 2*budgetWindow {
-		b.previousRequestCount = 0
-	}
-	b.windowStart, b.requestCount, b.extraAttemptCount = now, 0, 0
-}

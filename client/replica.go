@@ -166,7 +166,12 @@ func (r *replica) waitForFirstRedial() {
 // standby soon after it stops doing so.
 func (r *replica) setRefusal(refusal *Error) {
 	previous := r.refusal.Swap(refusal)
+	if previous != nil && refusal == nil {
+		now := readClock()
+		r.observeReturn(now, now-time.Duration(r.refusingSince.Load()))
+	}
 	if previous == nil && refusal != nil {
+		r.refusingSince.Store(int64(readClock()))
 		time.AfterFunc(rand.N(maxReconnectDelay), r.client.router.connectReplicas)
 	}
 	if refusal != nil && refusal.Reason == ReasonUnreachable && (previous == nil || previous.Reason != ReasonUnreachable) {

@@ -27,8 +27,8 @@ type router struct {
 	// needsCallConnections is true if each dialed replica's gRPC connection is kept open
 	// beside its direct stream, so that a unary call fails over without a handshake.
 	needsCallConnections atomic.Bool
-	// hedgeBudget counts all requests, and retryBudget the writes and watches that were not shed.
-	hedgeBudget, retryBudget attemptBudget
+	hedgeBudget          hedgeBudget
+	retryBudget          retryBudget
 	// mutex serializes changes to replicas, their sites and their connections.
 	mutex sync.Mutex
 }
@@ -63,18 +63,37 @@ func (r *router) selectEligibleReplica(now time.Duration, isEligible func(*repli
 	return best
 }
 
-// selectCheckReplica returns the replica for the first attempt at a check. It passes over
-// a congested one if the round trip to one with spare capacity is shorter than that delay.
+// selectCheckReplica returns the replica for the first attempt at a check.
 func (r *router) selectCheckReplica(now time.Duration) *replica {
 	best := r.selectReplica(now, nil)
-	delay := best.getCongestionDelay(now)
-	if delay == 0 {
+	if best.getLoadShare(now) < 1 {
+		// One draw serves all replicas, so a site that returns as a whole gets the share of one of them.
+		minShare := rand.Float64()
+		best = cmp.Or(r.selectEligibleReplica(now, func(candidate *replica) bool {
+			return candidate.getLoadShare(now) > minShare && candidate.isMeasured() && candidate.isResponsive(now)
+		}), best)
+	}
+	if best.getCongestionDelay(now) == 0 {
 		return best
 	}
-	maxCost := best.getCost(now) + delay
-	return cmp.Or(r.selectEligibleReplica(now, func(candidate *replica) bool {
-		return candidate.hasSpareCapacity(now) && candidate.getCongestionDelay(now) == 0 && candidate.getCost(now) < maxCost
-	}), best)
+	return cmp.Or(r.selectUncongestedReplica(now, best), best)
+}
+
+// selectUncongestedReplica returns a replica with spare capacity that would answer before congested does, or nil.
+// One of another site must also answer before every replica of the own site.
+func (r *router) selectUncongestedReplica(now time.Duration, congested *replica) *replica {
+	maxCost := congested.getCost(now) + congested.getCongestionDelay(now)
+	maxOffSiteCost := maxCost
+	for _, member := range *r.replicas.Load() {
+		if member.isLocal.Load() && !member.hasStoppedDeciding(now) {
+			maxOffSiteCost = min(maxOffSiteCost, member.getCost(now)+member.getCongestionDelay(now))
+		}
+	}
+	return r.selectEligibleReplica(now, func(candidate *replica) bool {
+		cost := candidate.getCost(now)
+		isFaster := cost < maxOffSiteCost || candidate.isLocal.Load() && cost < maxCost
+		return isFaster && candidate.hasSpareCapacity(now) && candidate.getCongestionDelay(now) == 0
+	})
 }
 
 // mayRetryShedCheck reports whether another replica could get a check that its first one has refused with OVERLOADED.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math"
 	"sync"
 	"time"
 
@@ -97,6 +98,8 @@ type checkStream struct {
 	lastSentAt, lastResultAt           time.Duration
 	watchdog                           *time.Timer
 	watchdogDeadline                   time.Duration
+	// isolatedLatency is that of the latest result if no other arrived while its check waited, and otherwise 0.
+	isolatedLatency time.Duration
 	// probedAt is when the latest answered heartbeat was sent.
 	probedAt time.Duration
 	// needsCallerClock is true once the replica has said that it may freeze.
@@ -125,7 +128,8 @@ func (s *checkStream) submitCheck(check *pendingCheck, now time.Duration, isDefe
 		return errQueueFull
 	}
 	m := s.getOpenMessage(now)
-	m.inspectAt = min(m.inspectAt, check.deadline)
+	// The watchdog postpones a message whose checks are all hedged, also if it is unsent and takes this one.
+	m.inspectAt = min(m.inspectAt, check.deadline, now+s.getOverdueDelay())
 	s.advanceWatchdog(now, m.inspectAt)
 	m.checks = append(m.checks, *check)
 	m.unansweredCount++
@@ -164,7 +168,7 @@ func (s *checkStream) getOpenMessage(now time.Duration) *message {
 		}
 	}
 	m := messagePool.Get().(*message)
-	*m = message{firstID: s.nextID, checks: m.checks[:0], payload: m.payload[:0], queuedAt: now, inspectAt: now + s.getOverdueDelay()}
+	*m = message{firstID: s.nextID, checks: m.checks[:0], payload: m.payload[:0], queuedAt: now, inspectAt: math.MaxInt64}
 	s.messages = append(s.messages, m)
 	s.unsentCount++
 	return m

@@ -60,6 +60,7 @@ func (s *checkStream) removeAnswered(response *streamResponse, answered []answer
 		}
 	}
 	now, shedCount := readClock(), 0
+	s.replica.setStallStart(now, 0)
 	for i := range response.results {
 		result := &response.results[i]
 		index, check := s.findCheck(result.Id)
@@ -70,8 +71,8 @@ func (s *checkStream) removeAnswered(response *streamResponse, answered []answer
 		if result.GetError().GetReason() == ReasonOverloaded {
 			shedCount++
 		}
-		// Latency alone can be a wait for a write, which is as long at every replica.
-		isSlow := now-m.queuedAt >= s.replica.scaleDelay(slowCheckDelay)
+		// Latency alone can be a wait for a write, which is as long at every replica. An outage that has ended is no congestion.
+		isSlow := now-m.queuedAt >= s.replica.scaleDelay(slowCheckDelay) && !s.replica.hasReturnedAfter(m.queuedAt)
 		if isSlow && !check.isExpensive && (result.Error != nil || check.isHedged && check.isFinished()) {
 			s.replica.observeCongestion(now, now-m.queuedAt)
 		}
@@ -90,8 +91,9 @@ func (s *checkStream) removeAnswered(response *streamResponse, answered []answer
 		latency := now - answered[0].queuedAt
 		s.replica.limitBacklog(latency)
 		if !answered[0].query.Quorum {
-			s.replica.observeLatency(latency)
+			s.observeCheckLatency(answered[0].queuedAt, latency)
 		}
+		s.replica.client.router.hedgeBudget.countResults(now, s.replica, len(answered)-shedCount)
 		if response.header.Saturated {
 			s.replica.observeSaturation(now)
 		}
@@ -104,9 +106,18 @@ func (s *checkStream) removeAnswered(response *streamResponse, answered []answer
 	s.replica.answeredAt.Store(int64(now))
 	s.replica.overdueSince.Store(0)
 	s.lastResultAt = now
-	s.replica.stalledSince.Store(0)
 	s.postponeWatchdog(now)
 	return answered
+}
+
+// observeCheckLatency must precede the update of lastResultAt.
+func (s *checkStream) observeCheckLatency(queuedAt, latency time.Duration) {
+	s.replica.observeLatency(latency)
+	if queuedAt < s.lastResultAt {
+		latency = 0
+	}
+	s.replica.raiseLatency(min(latency, s.isolatedLatency))
+	s.isolatedLatency = latency
 }
 
 func (s *checkStream) deliverResult(answered *answeredCheck, header *pb.CheckStreamResponse) {

@@ -85,7 +85,6 @@ func (s *checkStream) sendNext() {
 	s.lastSentAt = now
 	s.header.FirstId, s.header.CallerNanos = 0, int64(now)
 	s.sendBuffer = s.sendBuffer[:0]
-	checkCount := 0
 	if s.hasUnsentHeartbeat() {
 		s.heartbeatSentAt = now
 	} else {
@@ -96,12 +95,11 @@ func (s *checkStream) sendNext() {
 			s.flushTimer.Stop()
 		}
 		s.flushTimer, s.isFlushDue = nil, false
-		checkCount, s.header.FirstId = len(m.checks), m.firstID
+		s.header.FirstId = m.firstID
 		s.sendBuffer = append(s.sendBuffer, m.payload...)
 	}
 	s.sendBuffer = appendMessage(s.sendBuffer, &s.header)
 	s.mutex.Unlock()
 	s.transport.sendMessage(s.sendBuffer)
-	s.replica.client.router.hedgeBudget.countRequests(now, checkCount)
 	s.mutex.Lock()
 }

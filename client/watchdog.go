@@ -21,6 +21,8 @@ const (
 	// until initialHeartbeatCount answers have measured the round trip.
 	probeInterval         = 250 * time.Millisecond
 	initialHeartbeatCount = 3
+	// minRepeatedProbeInterval separates the heartbeats for a check that waits at a replica which has read it.
+	minRepeatedProbeInterval = 50 * time.Millisecond
 	// activeDuration is how long after its last result a stream uses activeInterval. With a replica that may freeze
 	// it uses probeInterval, because that one answers under its lease only if the stream had a recent message.
 	activeDuration = time.Minute
@@ -104,7 +106,7 @@ func (s *checkStream) receiveHeartbeat(response *streamResponse) {
 		if s.answeredHeartbeatCount >= initialHeartbeatCount {
 			s.replica.observeCongestion(now, s.replica.getBacklog())
 		}
-		if len(s.messages) == 0 {
+		if len(s.messages) == 0 && (s.lastResultAt == 0 || now-s.lastResultAt >= heartbeatInterval) {
 			// A replica that is avoided for its latency has no other samples.
 			s.replica.observeLatency(now - s.heartbeatSentAt)
 		}
@@ -138,7 +140,7 @@ func (s *checkStream) updateStall(now time.Duration) (stallStart time.Duration, 
 		return stallStart, false
 	}
 	s.replica.overdueSince.Store(int64(overdueStart))
-	return stallStart, s.replica.stalledSince.Swap(int64(stallStart)) == 0 && stallStart != 0
+	return stallStart, s.replica.setStallStart(now, stallStart) == 0 && stallStart != 0
 }
 
 // findSecondCheckAfter returns when the second unanswered lease check after start was queued, or the maximum duration.
@@ -191,7 +193,8 @@ func (s *checkStream) inspectMessages() (hedges []hedge) {
 			hedges = s.inspectMessage(m, now, hedges)
 			// The heartbeat also measures the backlog, if that is why the message is overdue.
 			isBacklogged := !s.hasBeenRead(m) && s.probedAt <= now-probeInterval
-			needsHeartbeat = needsHeartbeat || isBacklogged || s.lastResultAt <= now-overdueDelay
+			isProbeDue := !s.hasBeenRead(m) || s.probedAt <= now-minRepeatedProbeInterval
+			needsHeartbeat = needsHeartbeat || isBacklogged || isProbeDue && s.lastResultAt <= now-overdueDelay
 		}
 		next = min(next, m.inspectAt)
 	}

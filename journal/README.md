@@ -60,6 +60,7 @@ The [glossary](../docs/glossary.md) defines the terms. An entry's figures, names
 |  | [other-languages](decisions/other-languages.md) | What must an SDK do that the agent cannot, and what does it cost? |
 |  | [other-systems](decisions/other-systems.md) | Which code runs on macOS and Windows, and what does the test server replace? |
 |  | [sdk-overload](decisions/sdk-overload.md) | How does the SDK avoid prolonging an overload? |
+|  | [failover-at-peak](decisions/failover-at-peak.md) | How do 50,000 small clients fail over without adding load? |
 |  | [unary-grpc](decisions/unary-grpc.md) | How do unary gRPC checks avoid grpc-go, and what does a check cost an agent? |
 |  | [sdk-cpu](measurements/sdk-cpu.md) | What does a check cost the SDK, and what is the least that it could? |
 |  | [direct-stream](decisions/direct-stream.md) | Why do the SDK's checks bypass HTTP/2? |
