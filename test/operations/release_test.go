@@ -28,8 +28,9 @@ func TestRelease(t *testing.T) {
 		// The second build has its own cache, so it reuses nothing of the first. Both yield the CPU to the clusters of other tests.
 		runScript(t, directory, `
 			export PLATFORMS=linux/$(go env GOARCH)
-			nice -n 19 first/scripts/release first-output
+			nice -n 19 first/scripts/release first-output &
 			(umask 077; TZ=Asia/Tokyo GOCACHE=$PWD/cache nice -n 19 nested/second/scripts/release second-output)
+			wait $!
 			cmp first-output/*.tar.gz second-output/*.tar.gz`)
 	})
 	t.Run("the archive runs the demo", func(t *testing.T) {

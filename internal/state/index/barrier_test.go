@@ -1,6 +1,7 @@
 package index
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -47,20 +48,24 @@ func requireMarkedWrites(t *testing.T, x *Index, shadow *regionList, write func(
 }
 
 func TestBarrierCoversEveryWrite(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(24) {
-		for _, appendEntry := range []func() []func(*Index){newHistory(seed).appendEntry, newGraphHistory(seed).appendEntry} {
-			x, shadow := New(), &regionList{}
-			for index := range uint64(600) {
-				for _, write := range appendEntry() {
-					requireMarkedWrites(t, x, shadow, write)
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			for _, appendEntry := range []func() []func(*Index){newHistory(seed).appendEntry, newGraphHistory(seed).appendEntry} {
+				x, shadow := New(), &regionList{}
+				for index := range uint64(600) {
+					for _, write := range appendEntry() {
+						requireMarkedWrites(t, x, shadow, write)
+					}
+					if id := newTestID(index/2+1, 0); index%8 == 0 {
+						requireMarkedWrites(t, x, shadow, func(x *Index) { x.Remove(id) })
+					}
 				}
-				if id := newTestID(index/2+1, 0); index%8 == 0 {
-					requireMarkedWrites(t, x, shadow, func(x *Index) { x.Remove(id) })
+				for x.GetGrantCount() > 0 {
+					requireMarkedWrites(t, x, shadow, func(x *Index) { x.Reclaim(startTime.Add(1000*time.Hour), 1) })
 				}
 			}
-			for x.GetGrantCount() > 0 {
-				requireMarkedWrites(t, x, shadow, func(x *Index) { x.Reclaim(startTime.Add(1000*time.Hour), 1) })
-			}
-		}
+		})
 	}
 }

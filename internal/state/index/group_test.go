@@ -150,6 +150,7 @@ func compareIndexes(t *testing.T, h *graphHistory, first, second *Index) {
 }
 
 func TestWritesChangeNoDecisionAtAnOlderHorizon(t *testing.T) {
+	t.Parallel()
 	for seed := range *graphSeedCount / 4 {
 		h, x := newGraphHistory(1000+seed), New()
 		for range 300 {
