@@ -286,15 +286,16 @@ func TestMemoryStaysFlatUnderChurn(t *testing.T) {
 func TestPausedReaderPreventsBlockReuse(t *testing.T) {
 	f := newFixture()
 	ref := f.grants.findID(f.addGrant(model.ID{}, newQuery("alice", "read", "a"), time.Minute))
+	id := f.arena.getGrant(ref).getID()
 	reuseBlock := func() (isReused bool) {
 		f.now = f.now.Add(2 * model.RetryWindow)
 		for range 3 {
 			f.Reclaim(f.now, 100)
 		}
 		for range 20 {
-			isReused = f.grants.findID(f.addGrant(model.ID{}, newQuery("alice", "read", "b"), 100*model.RetryWindow)) == ref || isReused
+			f.addGrant(model.ID{}, newQuery("alice", "read", "b"), 100*model.RetryWindow)
 		}
-		return isReused
+		return f.arena.getGrant(ref).getID() != id || f.arena.getGrant(ref).getRoot() != "a"
 	}
 	readerCount := f.enterEpoch()
 	if reuseBlock() {

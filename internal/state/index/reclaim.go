@@ -12,6 +12,8 @@ const (
 	periodBits = 34
 	// A page of 2^pageBits periods spans 18 minutes, so the pages of a week stay in the CPU's cache.
 	pageBits = 6
+	// recycleCallsPerReclaim frees the blocks that a paused reader has held back, also while there are no writes.
+	recycleCallsPerReclaim = 64
 )
 
 // expiryQueue has a doubly linked list of grants for each period of expiry.
@@ -120,7 +122,12 @@ func (x *Index) Reclaim(floor model.Time, budget int) {
 	filterWriter{x}.propagateAncestors(propagationStepsPerReclaim)
 	x.heldNames = releaseLast(x.heldNames, budget, x.releaseName)
 	x.droppedGrants = releaseLast(x.droppedGrants, budget, x.releaseGrant)
-	x.arena.RecycleBlocks(&x.readers, 1)
+	for range recycleCallsPerReclaim {
+		if !x.arena.RecycleBlocks(&x.readers, 1) {
+			break
+		}
+	}
+	x.arena.ReturnPages()
 }
 
 // releaseLast calls release for up to count references, and returns the others.

@@ -89,6 +89,13 @@ func (x *Index) ResetExternalReaders() {
 // long as a reader is paused inside a check. Any goroutine may call it.
 func (x *Index) GetRetiredBytes() int64 { return x.arena.GetUsage().RetiredBytes }
 
+// GetResidentArenaBytes returns the memory of the index's blocks, with the free ones that it has not returned
+// to the operating system, and without its hash tables. Any goroutine may call it.
+func (x *Index) GetResidentArenaBytes() int64 {
+	usage := x.arena.GetUsage()
+	return usage.AllocatedBytes + usage.FreeBytes - usage.ReturnedBytes
+}
+
 // Reader decides checks from the index of another process. It may be paused or killed at any instruction.
 // The writer has to tell it which horizons have been reached. It is safe for concurrent use.
 type Reader struct{ index *Index }

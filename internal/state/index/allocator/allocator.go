@@ -18,8 +18,10 @@ const (
 	firstChunkBytes = 4096
 	// reservedChunkCount leaves 2 GiB for the writes that are in progress when new grants are refused, and for revocations.
 	reservedChunkCount = maxChunkCount / 16
-	// maxFreedBlocksPerCall spreads over many writes the blocks that a paused reader has held back.
-	maxFreedBlocksPerCall = 2048
+	// maxFreedBlocksPerCall spreads the freeing of blocks over many writes.
+	maxFreedBlocksPerCall = 32
+	// maxKeptBlockCapacity is exceeded by a list of retired blocks only after a reader was paused.
+	maxKeptBlockCapacity = 2048
 
 	// In a SharedMemory each chunk has a fixed offset, after one huge page for the owner's header.
 	firstChunkOffset = hugePageBytes
@@ -30,14 +32,19 @@ const (
 // Reference addresses a word of the arena. The zero reference is nil.
 type Reference uint32
 
+func (r Reference) getChunkNumber() int { return int(r >> chunkBits) }
+
+func (r Reference) getChunkOffset() uint32 { return uint32(r & (1<<chunkBits - 1)) }
+
 // Block is a range of words.
 type Block struct {
 	start     Reference
 	wordCount uint32
 }
 
+func (b Block) getLast() Reference { return b.start + Reference(b.wordCount) - 1 }
+
 // Allocator allocates blocks of less than maxChunkBytes from chunks that never move.
-// A freed block is reused for the next block of its size class.
 type Allocator struct {
 	// An element of chunks is set before any reference into it is published.
 	chunks [maxChunkCount]unsafe.Pointer
@@ -48,13 +55,22 @@ type Allocator struct {
 	Memory                 *Memory
 	chunkCount, chunkBytes int
 	unused                 Block // The rest of the writer's chunk.
-	// freeLists[n] is a free block of n words, whose first word refers to the next.
-	freeLists []Reference
+	chunkWordCounts        []uint32
+	// free is nil until the first block is freed.
+	free *freeMemory
+	// allocatedWordCount is the size of the blocks that are in use or retired. It includes the rest of each private chunk.
+	allocatedWordCount int64
 	// retired blocks were unlinked in this epoch, draining ones in an earlier one, and no reader holds drained ones.
 	retired, draining, drained []Block
 	// retiredWordCount is the size of the blocks in all three.
 	retiredWordCount int64
 	Barrier          WriteBarrier
+}
+
+// freeMemory tracks the freed blocks.
+type freeMemory struct {
+	runs  freeRuns
+	pages freePages
 }
 
 // GetAddress returns the address of the word at ref. Any goroutine may call it.
@@ -68,25 +84,13 @@ func (a *Allocator) GetAddress(ref Reference) unsafe.Pointer {
 //go:norace
 func SetAddress(target *unsafe.Pointer, address unsafe.Pointer) { *target = address }
 
-// getSizeClass returns the words allocated for size bytes: exact up to 16
-// words, and then in steps of at most an eighth.
-func getSizeClass(size int) uint32 {
-	wordCount := uint32(size+WordBytes-1) / WordBytes
-	step := uint32(1) << max(bits.Len32(wordCount)-4, 0)
-	return (wordCount + step - 1) &^ (step - 1)
-}
-
 // AllocateBlock returns size zeroed bytes.
 func (a *Allocator) AllocateBlock(size int) Reference {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	wordCount := getSizeClass(size)
-	if int(wordCount) < len(a.freeLists) && a.freeLists[wordCount] != 0 {
-		start := a.freeLists[wordCount]
-		words := unsafe.Slice((*uint64)(a.GetAddress(start)), wordCount)
-		a.freeLists[wordCount] = Reference(words[0])
-		clear(words)
-		a.Barrier.markRange(a.GetAddress(start), uintptr(wordCount)*WordBytes)
+	a.allocatedWordCount += int64(wordCount)
+	if start := a.reuseBlock(wordCount); start != 0 {
 		return start
 	}
 	if a.unused.wordCount < wordCount {
@@ -96,6 +100,20 @@ func (a *Allocator) AllocateBlock(size int) Reference {
 	return a.takeWords(&a.unused, wordCount)
 }
 
+// reuseBlock returns 0 if no free run has wordCount words.
+func (a *Allocator) reuseBlock(wordCount uint32) Reference {
+	if a.free == nil {
+		return 0
+	}
+	start := a.free.runs.takeBlock(wordCount)
+	if start != 0 {
+		a.free.pages.markInUse(Block{start, wordCount})
+		clear(unsafe.Slice((*uint64)(a.GetAddress(start)), wordCount))
+		a.Barrier.markRange(a.GetAddress(start), uintptr(wordCount)*WordBytes)
+	}
+	return start
+}
+
 // AllocatePrivateBlock returns size zeroed bytes from unused, the rest of a chunk that belongs to the caller.
 func (a *Allocator) AllocatePrivateBlock(unused *Block, size int) Reference {
 	wordCount := getSizeClass(size)
@@ -103,6 +121,7 @@ func (a *Allocator) AllocatePrivateBlock(unused *Block, size int) Reference {
 		a.mutex.Lock()
 		defer a.mutex.Unlock()
 		*unused = a.addChunk(wordCount)
+		a.allocatedWordCount += int64(unused.wordCount)
 	}
 	return a.takeWords(unused, wordCount)
 }
@@ -129,6 +148,7 @@ func (a *Allocator) addChunk(minWordCount uint32) Block {
 		a.Memory.PrepareRange(offset, WordBytes)
 	}
 	a.chunkCount++
+	a.chunkWordCounts = append(a.chunkWordCounts, added.wordCount+1)
 	return added
 }
 
@@ -141,13 +161,14 @@ func (a *Allocator) RetireBlock(start Reference, size int) {
 }
 
 // RecycleBlocks frees retired blocks that no reader can hold any more, if at least minCount are waiting.
-func (a *Allocator) RecycleBlocks(readers *Epochs, minCount int) {
+// It frees a bounded number, and reports whether more can be freed at once.
+func (a *Allocator) RecycleBlocks(readers *Epochs, minCount int) (hasMore bool) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if len(a.drained) == 0 && len(a.retired)+len(a.draining) >= minCount && readers.advanceEpoch() {
 		emptied := a.drained
-		if cap(emptied) > maxFreedBlocksPerCall {
-			emptied = nil // A paused reader has made it grow.
+		if cap(emptied) > maxKeptBlockCapacity {
+			emptied = nil
 		}
 		a.drained, a.draining = a.draining, a.retired
 		a.retired = emptied
@@ -155,13 +176,23 @@ func (a *Allocator) RecycleBlocks(readers *Epochs, minCount int) {
 	keptCount := max(len(a.drained)-maxFreedBlocksPerCall, 0)
 	for _, freed := range a.drained[keptCount:] {
 		a.retiredWordCount -= int64(freed.wordCount)
-		for int(freed.wordCount) >= len(a.freeLists) {
-			a.freeLists = append(a.freeLists, 0)
+		a.allocatedWordCount -= int64(freed.wordCount)
+		if a.free == nil {
+			a.free = &freeMemory{freeRuns{arena: a}, freePages{arena: a}}
 		}
-		*MarkWritten(a, (*uint64)(a.GetAddress(freed.start))) = uint64(a.freeLists[freed.wordCount])
-		a.freeLists[freed.wordCount] = freed.start
+		a.free.pages.markFree(freed, a.free.runs.addBlock(freed))
 	}
 	a.drained = a.drained[:keptCount]
+	return keptCount > 0
+}
+
+// ReturnPages gives a bounded number of free pages back to the operating system, if the arena has more than it keeps for reuse.
+func (a *Allocator) ReturnPages() {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.free != nil {
+		a.free.pages.returnExcess(a.allocatedWordCount)
+	}
 }
 
 // PrefetchBlock prefetches size bytes, at most 128, from ref on.
@@ -183,16 +214,38 @@ type Usage struct {
 	FirstUnused Reference
 	// RetiredBytes is the size of the blocks that are retired and not yet free.
 	RetiredBytes int64
+	// AllocatedBytes includes RetiredBytes.
+	AllocatedBytes int64
+	// FreeBytes is the size of the freed blocks. FreePageBytes is the part that fills whole pages,
+	// and ReturnedBytes the part of that which the operating system has got back.
+	FreeBytes, FreePageBytes, ReturnedBytes int64
 }
 
 // GetUsage may be called from any goroutine.
 func (a *Allocator) GetUsage() Usage {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	return Usage{ChunkCount: a.chunkCount, FirstUnused: a.unused.start, RetiredBytes: a.retiredWordCount * WordBytes}
+	usage := Usage{
+		ChunkCount: a.chunkCount, FirstUnused: a.unused.start,
+		RetiredBytes: a.retiredWordCount * WordBytes, AllocatedBytes: a.allocatedWordCount * WordBytes,
+	}
+	if a.free != nil {
+		usage.FreeBytes, usage.ReturnedBytes = a.free.runs.wordCount*WordBytes, a.free.pages.counts[pageReturned]*pageBytes
+		usage.FreePageBytes = usage.ReturnedBytes + a.free.pages.counts[pageFree]*pageBytes
+	}
+	return usage
 }
 
-// IsNearlyFull reports whether the reserved chunks are in use. Free blocks do not count, since each serves only its own size class.
-func (a *Allocator) IsNearlyFull() bool {
-	return a.GetUsage().ChunkCount > maxChunkCount-reservedChunkCount
+// GetAvailableBytes returns how much the arena can still allocate before its reserve. It is negative within the reserve.
+// Free pages count for nothing once half of the reserved chunks are in use, because a block can be larger than any free run.
+func (a *Allocator) GetAvailableBytes() int64 {
+	usage := a.GetUsage()
+	availableChunkCount := int64(maxChunkCount - reservedChunkCount - usage.ChunkCount)
+	if availableChunkCount < -reservedChunkCount/2 {
+		return availableChunkCount * maxChunkBytes
+	}
+	return availableChunkCount*maxChunkBytes + usage.FreePageBytes
 }
+
+// IsNearlyFull reports whether the reserve is in use.
+func (a *Allocator) IsNearlyFull() bool { return a.GetAvailableBytes() < 0 }

@@ -55,15 +55,35 @@ func (m *Memory) allocateBytes(offset int64, size int) unsafe.Pointer {
 	if size < hugePageBytes {
 		return unsafe.Pointer(unsafe.SliceData(make([]uint64, size/8)))
 	}
-	mapping, err := mapMemory(size + hugePageBytes)
+	mapping := m.addMapping(size + hugePageBytes)
+	padding := int(-uintptr(unsafe.Pointer(&mapping[0])) % hugePageBytes)
+	adviseHugePages(mapping[padding : padding+size])
+	return unsafe.Pointer(&mapping[padding])
+}
+
+func (m *Memory) addMapping(size int) []byte {
+	mapping, err := mapMemory(size)
 	if err != nil {
 		// Out of memory, which is fatal on the Go heap as well.
 		panic(fmt.Sprintf("index: mapping %d bytes for the check index: %v", size, err))
 	}
 	m.mappings = append(m.mappings, mapping)
-	padding := int(-uintptr(unsafe.Pointer(&mapping[0])) % hugePageBytes)
-	adviseHugePages(mapping[padding : padding+size])
-	return unsafe.Pointer(&mapping[padding])
+	return mapping
+}
+
+// allocateBitmap returns one zero bit for each of the wordCount words of a region. Only the writer's process can read it.
+func (m *Memory) allocateBitmap(wordCount int) []uint64 {
+	if wordCount*WordBytes < hugePageBytes {
+		return make([]uint64, wordCount/64)
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return unsafe.Slice((*uint64)(unsafe.Pointer(&m.addMapping(wordCount / 8)[0])), wordCount/64)
+}
+
+// discardRange frees the pages within size bytes of a region of at least hugePageBytes. Their content is undefined afterwards.
+func (m *Memory) discardRange(start unsafe.Pointer, size int) {
+	discardPages(unsafe.Slice((*byte)(start), size), m.Shared != nil)
 }
 
 // PrepareRange precedes the first write to size bytes at offset, in a region of at least

@@ -4,3 +4,6 @@ package allocator
 
 // adviseHugePages does nothing: only Linux takes this advice.
 func adviseHugePages([]byte) {}
+
+// discardPages does nothing, so free pages stay resident until they are reused.
+func discardPages([]byte, bool) {}
