@@ -1574,6 +1574,9 @@ type ResourceStatus struct {
 	MemoryLow            bool   `protobuf:"varint,5,opt,name=memory_low,json=memoryLow,proto3" json:"memory_low,omitempty"`
 	// The size of the state on the disk. A transfer needs as much again.
 	StateSizeBytes uint64 `protobuf:"varint,6,opt,name=state_size_bytes,json=stateSizeBytes,proto3" json:"state_size_bytes,omitempty"`
+	// Less than four times a reserve is available, not counting the disk space for a transfer.
+	// Unless a majority of the voters has more, short-lived delegations count toward the built-in quota.
+	CapacityScarce bool `protobuf:"varint,7,opt,name=capacity_scarce,json=capacityScarce,proto3" json:"capacity_scarce,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1648,6 +1651,13 @@ func (x *ResourceStatus) GetStateSizeBytes() uint64 {
 		return x.StateSizeBytes
 	}
 	return 0
+}
+
+func (x *ResourceStatus) GetCapacityScarce() bool {
+	if x != nil {
+		return x.CapacityScarce
+	}
+	return false
 }
 
 // LogArchiveStatus describes one voter's archive of the committed log.
@@ -2687,7 +2697,7 @@ const file_grantd_v1_cluster_proto_rawDesc = "" +
 	"\x16peak_quota_utilization\x18[ \x01(\x01R\x14peakQuotaUtilization\x12M\n" +
 	"\x15max_clock_uncertainty\x18_ \x01(\v2\x19.google.protobuf.DurationR\x13maxClockUncertainty\x12M\n" +
 	"\x15running_sync_duration\x18` \x01(\v2\x19.google.protobuf.DurationR\x13runningSyncDuration\x12B\n" +
-	"\rpeer_statuses\x18\xa2\x02 \x03(\v2\x1c.grantd.v1.GetStatusResponseR\fpeerStatuses\"\x8a\x02\n" +
+	"\rpeer_statuses\x18\xa2\x02 \x03(\v2\x1c.grantd.v1.GetStatusResponseR\fpeerStatuses\"\xb3\x02\n" +
 	"\x0eResourceStatus\x12,\n" +
 	"\x12disk_reserve_bytes\x18\x01 \x01(\x04R\x10diskReserveBytes\x12\x19\n" +
 	"\bdisk_low\x18\x02 \x01(\bR\adiskLow\x124\n" +
@@ -2695,7 +2705,8 @@ const file_grantd_v1_cluster_proto_rawDesc = "" +
 	"\x14memory_reserve_bytes\x18\x04 \x01(\x04R\x12memoryReserveBytes\x12\x1d\n" +
 	"\n" +
 	"memory_low\x18\x05 \x01(\bR\tmemoryLow\x12(\n" +
-	"\x10state_size_bytes\x18\x06 \x01(\x04R\x0estateSizeBytes\"\xb9\x01\n" +
+	"\x10state_size_bytes\x18\x06 \x01(\x04R\x0estateSizeBytes\x12'\n" +
+	"\x0fcapacity_scarce\x18\a \x01(\bR\x0ecapacityScarce\"\xb9\x01\n" +
 	"\x10LogArchiveStatus\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x01 \x01(\x04R\tlastIndex\x12\x1d\n" +

@@ -1569,6 +1569,16 @@ func (m *ResourceStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CapacityScarce {
+		i--
+		if m.CapacityScarce {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.StateSizeBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StateSizeBytes))
 		i--
@@ -2832,6 +2842,9 @@ func (m *ResourceStatus) SizeVT() (n int) {
 	}
 	if m.StateSizeBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.StateSizeBytes))
+	}
+	if m.CapacityScarce {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7174,6 +7187,26 @@ func (m *ResourceStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CapacityScarce", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CapacityScarce = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

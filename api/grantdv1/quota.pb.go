@@ -169,12 +169,15 @@ type Quota struct {
 	Limit   *QuotaAmount           `protobuf:"bytes,2,opt,name=limit,proto3" json:"limit,omitempty"`
 	// False if limit is the default.
 	HasOwnLimit bool `protobuf:"varint,3,opt,name=has_own_limit,json=hasOwnLimit,proto3" json:"has_own_limit,omitempty"`
-	// What the subject has issued and the state still holds.
+	// What the subject has issued and the state still holds, without exempt_usage.
 	Usage *QuotaAmount `protobuf:"bytes,4,opt,name=usage,proto3" json:"usage,omitempty"`
 	// What other subjects have delegated from the subject's delegations. It may reach four times the limit.
 	IndirectUsage *QuotaAmount `protobuf:"bytes,5,opt,name=indirect_usage,json=indirectUsage,proto3" json:"indirect_usage,omitempty"`
 	// The highest of the four usages as a fraction of its bound.
-	Utilization   float64 `protobuf:"fixed64,6,opt,name=utilization,proto3" json:"utilization,omitempty"`
+	Utilization float64 `protobuf:"fixed64,6,opt,name=utilization,proto3" json:"utilization,omitempty"`
+	// What the subject has issued and is not charged for, because it ends within an hour and the cluster has spare capacity.
+	// It is zero if an admin has set the subject's limit or the default.
+	ExemptUsage   *QuotaAmount `protobuf:"bytes,7,opt,name=exempt_usage,json=exemptUsage,proto3" json:"exempt_usage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -249,6 +252,13 @@ func (x *Quota) GetUtilization() float64 {
 		return x.Utilization
 	}
 	return 0
+}
+
+func (x *Quota) GetExemptUsage() *QuotaAmount {
+	if x != nil {
+		return x.ExemptUsage
+	}
+	return nil
 }
 
 type ListQuotasRequest struct {
@@ -390,14 +400,15 @@ const file_grantd_v1_quota_proto_rawDesc = "" +
 	"\x05limit\x18\x04 \x01(\v2\x16.grantd.v1.QuotaAmountR\x05limit\x12\x1f\n" +
 	"\vclear_limit\x18\x05 \x01(\bR\n" +
 	"clearLimit\x12\x16\n" +
-	"\x06reason\x18\x06 \x01(\tR\x06reason\"\x82\x02\n" +
+	"\x06reason\x18\x06 \x01(\tR\x06reason\"\xbd\x02\n" +
 	"\x05Quota\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12,\n" +
 	"\x05limit\x18\x02 \x01(\v2\x16.grantd.v1.QuotaAmountR\x05limit\x12\"\n" +
 	"\rhas_own_limit\x18\x03 \x01(\bR\vhasOwnLimit\x12,\n" +
 	"\x05usage\x18\x04 \x01(\v2\x16.grantd.v1.QuotaAmountR\x05usage\x12=\n" +
 	"\x0eindirect_usage\x18\x05 \x01(\v2\x16.grantd.v1.QuotaAmountR\rindirectUsage\x12 \n" +
-	"\vutilization\x18\x06 \x01(\x01R\vutilization\"i\n" +
+	"\vutilization\x18\x06 \x01(\x01R\vutilization\x129\n" +
+	"\fexempt_usage\x18\a \x01(\v2\x16.grantd.v1.QuotaAmountR\vexemptUsage\"i\n" +
 	"\x11ListQuotasRequest\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x1b\n" +
 	"\tpage_size\x18\x02 \x01(\rR\bpageSize\x12\x1d\n" +
@@ -433,13 +444,14 @@ var file_grantd_v1_quota_proto_depIdxs = []int32{
 	0, // 1: grantd.v1.Quota.limit:type_name -> grantd.v1.QuotaAmount
 	0, // 2: grantd.v1.Quota.usage:type_name -> grantd.v1.QuotaAmount
 	0, // 3: grantd.v1.Quota.indirect_usage:type_name -> grantd.v1.QuotaAmount
-	2, // 4: grantd.v1.ListQuotasResponse.quotas:type_name -> grantd.v1.Quota
-	0, // 5: grantd.v1.ListQuotasResponse.default_limit:type_name -> grantd.v1.QuotaAmount
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	0, // 4: grantd.v1.Quota.exempt_usage:type_name -> grantd.v1.QuotaAmount
+	2, // 5: grantd.v1.ListQuotasResponse.quotas:type_name -> grantd.v1.Quota
+	0, // 6: grantd.v1.ListQuotasResponse.default_limit:type_name -> grantd.v1.QuotaAmount
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_grantd_v1_quota_proto_init() }

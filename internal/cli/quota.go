@@ -58,14 +58,17 @@ func newQuotaListCommand() *cobra.Command {
 			all.DefaultLimit = page.DefaultLimit
 			request.PageToken = page.NextPageToken
 		}
-		slices.SortStableFunc(all.Quotas, func(a, b *pb.Quota) int { return cmp.Compare(b.Utilization, a.Utilization) })
+		slices.SortStableFunc(all.Quotas, func(a, b *pb.Quota) int {
+			return cmp.Or(cmp.Compare(b.Utilization, a.Utilization), cmp.Compare(b.ExemptUsage.GetSizeBytes(), a.ExemptUsage.GetSizeBytes()))
+		})
 		return s.printResult(all, func(t *table) {
-			t.addRow("SUBJECT", "UTILIZATION", "USAGE", "INDIRECT USAGE", "LIMIT")
+			t.addRow("SUBJECT", "UTILIZATION", "USAGE", "INDIRECT USAGE", "EXEMPT USAGE", "LIMIT")
 			for _, quota := range all.Quotas {
 				t.addRow(quota.Subject, fmt.Sprintf("%.0f%%", 100*quota.Utilization),
-					formatQuotaAmount(quota.Usage), formatQuotaAmount(quota.IndirectUsage), formatQuotaAmount(quota.Limit))
+					formatQuotaAmount(quota.Usage), formatQuotaAmount(quota.IndirectUsage),
+					formatQuotaAmount(quota.ExemptUsage), formatQuotaAmount(quota.Limit))
 			}
-			t.addRow("(default)", "", "", "", formatQuotaAmount(all.DefaultLimit))
+			t.addRow("(default)", "", "", "", "", formatQuotaAmount(all.DefaultLimit))
 		})
 	})
 }

@@ -97,7 +97,7 @@ func (l *leadership) appendEntry() bool {
 	if !l.sequencer.HasBacklog() && !l.member.leases.HasIntervalPassed(now, l.appendedAt, entryInterval) {
 		return false
 	}
-	entry := &wire.LogEntry{ClusterFormat: n.getFormatChange()}
+	entry := &wire.LogEntry{ClusterFormat: n.getFormatChange(), Capacity: getCapacity(n)}
 	failure := errTimebasesDead
 	if !n.clocks.timebases.IsDead() {
 		entry.Clock, failure = n.clocks.tracker.NewRecord(n.environment.ReadClocks(), n.summary.Floor, minRound)

@@ -128,6 +128,7 @@ type Node struct {
 	parent    Parent
 	forwarder *forwarder.Forwarder
 
+	capacityScarce     bool
 	resourcesLow       bool
 	isFlushRateLimited bool
 	// wakeupAt is the lease clock at the latest wakeup that was scheduled.
@@ -252,6 +253,7 @@ func (n *Node) Receive(from string, envelope *wire.Envelope) {
 	}
 	peer := n.peers.GetPeer(from)
 	peer.HeardAt, peer.ResourcesLow = n.tick, envelope.ResourcesLow
+	peer.CapacityScarce = envelope.CapacityScarce
 	isTrusted := n.observeLinkHeader(from, envelope)
 	switch body := envelope.Body.(type) {
 	case *wire.Envelope_RecoveryProbe:
@@ -281,6 +283,7 @@ func (n *Node) Receive(from string, envelope *wire.Envelope) {
 
 func (n *Node) queueEnvelope(node string, envelope *wire.Envelope) {
 	envelope.SupportedFormat, envelope.ResourcesLow = uint32(migration.LatestFormat), n.resourcesLow
+	envelope.CapacityScarce = n.capacityScarce
 	if node != n.config.Node {
 		n.links.attachHeader(node, envelope)
 	}

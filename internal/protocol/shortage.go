@@ -8,11 +8,13 @@ import (
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/model/writekind"
 	"polaris.example/grantd/internal/protocol/membership"
+	"polaris.example/grantd/internal/protocol/peers"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/wire"
 )
 
-// SetResourcesLow sets whether this node is short of disk space or memory. Every message tells the peers.
-func (n *Node) SetResourcesLow(isLow bool) { n.resourcesLow = isLow }
+// SetResources sets whether this node is short of disk space or memory, and whether it is close to that. Every message tells the peers.
+func (n *Node) SetResources(isLow, isScarce bool) { n.resourcesLow, n.capacityScarce = isLow, isScarce }
 
 // addsGrant reports whether write adds a record to the state at a rate that only the caller limits.
 func addsGrant(write *pb.Write) bool {
@@ -21,14 +23,31 @@ func addsGrant(write *pb.Write) bool {
 
 // surveyResources returns the other voters that are short of resources, and whether a reachable majority is not.
 func surveyResources(n *Node) (lowPeers []string, hasHealthyMajority bool) {
+	return surveyVoters(n, n.resourcesLow, func(peer *peers.Peer) bool { return peer.ResourcesLow })
+}
+
+// getCapacity follows the rule of checkResources, so that neither a minority nor a lost link ends the exemption from quotas.
+func getCapacity(n *Node) wire.Capacity {
+	if n.summary.GetClusterFormat() < migration.Format5 {
+		return wire.Capacity_CAPACITY_UNSPECIFIED
+	}
+	scarcePeers, hasSpareMajority := surveyVoters(n, n.capacityScarce, func(peer *peers.Peer) bool { return peer.CapacityScarce })
+	if hasSpareMajority || len(scarcePeers) == 0 && !n.capacityScarce {
+		return wire.Capacity_CAPACITY_SPARE
+	}
+	return wire.Capacity_CAPACITY_SCARCE
+}
+
+// surveyVoters returns the other reachable voters that isPeerLow accepts, and whether a reachable majority is not low.
+func surveyVoters(n *Node, isSelfLow bool, isPeerLow func(*peers.Peer) bool) (lowPeers []string, hasHealthyMajority bool) {
 	isHealthy := map[string]bool{}
 	for _, node := range n.nodes {
 		if !node.Voter {
 			continue
 		}
 		switch peer := n.peers.GetPeer(node.Name); {
-		case node.Name == n.config.Node && n.resourcesLow:
-		case peer.IsReachable(n.tick) && peer.ResourcesLow:
+		case node.Name == n.config.Node && isSelfLow:
+		case peer.IsReachable(n.tick) && isPeerLow(peer):
 			lowPeers = append(lowPeers, node.Name)
 		case peer.IsReachable(n.tick) || node.Name == n.config.Node:
 			isHealthy[node.Name] = true

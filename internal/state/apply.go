@@ -125,6 +125,7 @@ func (m *Machine) applyEntry(t *tables.Transaction, entry Entry, applied *Applie
 	}
 	previousFormat := t.Summary.GetClusterFormat()
 	t.Cluster.RaiseClusterFormat(entry.Data.GetClusterFormat())
+	t.Quotas.SetCapacity(entry.Data.GetCapacity())
 	isFirstStart := t.Summary.Membership.GetIndex() == 0
 	if coldStart := entry.Data.GetColdStart(); coldStart != nil {
 		cluster.ApplyColdStart(t, coldStart)

@@ -22,6 +22,57 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Capacity is the leader's view of the voters' disk space and memory.
+type Capacity int32
+
+const (
+	Capacity_CAPACITY_UNSPECIFIED Capacity = 0
+	// Short-lived delegations are exempt from the built-in quota.
+	Capacity_CAPACITY_SPARE  Capacity = 1
+	Capacity_CAPACITY_SCARCE Capacity = 2
+)
+
+// Enum value maps for Capacity.
+var (
+	Capacity_name = map[int32]string{
+		0: "CAPACITY_UNSPECIFIED",
+		1: "CAPACITY_SPARE",
+		2: "CAPACITY_SCARCE",
+	}
+	Capacity_value = map[string]int32{
+		"CAPACITY_UNSPECIFIED": 0,
+		"CAPACITY_SPARE":       1,
+		"CAPACITY_SCARCE":      2,
+	}
+)
+
+func (x Capacity) Enum() *Capacity {
+	p := new(Capacity)
+	*p = x
+	return p
+}
+
+func (x Capacity) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Capacity) Descriptor() protoreflect.EnumDescriptor {
+	return file_grantd_wire_v1_log_proto_enumTypes[0].Descriptor()
+}
+
+func (Capacity) Type() protoreflect.EnumType {
+	return &file_grantd_wire_v1_log_proto_enumTypes[0]
+}
+
+func (x Capacity) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Capacity.Descriptor instead.
+func (Capacity) EnumDescriptor() ([]byte, []int) {
+	return file_grantd_wire_v1_log_proto_rawDescGZIP(), []int{0}
+}
+
 type Member_Role int32
 
 const (
@@ -75,11 +126,11 @@ func (x Member_Role) String() string {
 }
 
 func (Member_Role) Descriptor() protoreflect.EnumDescriptor {
-	return file_grantd_wire_v1_log_proto_enumTypes[0].Descriptor()
+	return file_grantd_wire_v1_log_proto_enumTypes[1].Descriptor()
 }
 
 func (Member_Role) Type() protoreflect.EnumType {
-	return &file_grantd_wire_v1_log_proto_enumTypes[0]
+	return &file_grantd_wire_v1_log_proto_enumTypes[1]
 }
 
 func (x Member_Role) Number() protoreflect.EnumNumber {
@@ -103,6 +154,8 @@ type LogEntry struct {
 	ColdStart        *ColdStart        `protobuf:"bytes,5,opt,name=cold_start,json=coldStart,proto3" json:"cold_start,omitempty"`
 	// If set, raises the cluster format from this entry on. See storage.EncodeEntryData.
 	ClusterFormat uint32 `protobuf:"varint,20,opt,name=cluster_format,json=clusterFormat,proto3" json:"cluster_format,omitempty"`
+	// Unspecified below format 5.
+	Capacity      Capacity `protobuf:"varint,21,opt,name=capacity,proto3,enum=grantd.wire.v1.Capacity" json:"capacity,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -177,6 +230,13 @@ func (x *LogEntry) GetClusterFormat() uint32 {
 		return x.ClusterFormat
 	}
 	return 0
+}
+
+func (x *LogEntry) GetCapacity() Capacity {
+	if x != nil {
+		return x.Capacity
+	}
+	return Capacity_CAPACITY_UNSPECIFIED
 }
 
 // Proposal is the writes of one call.
@@ -753,7 +813,7 @@ var File_grantd_wire_v1_log_proto protoreflect.FileDescriptor
 
 const file_grantd_wire_v1_log_proto_rawDesc = "" +
 	"\n" +
-	"\x18grantd/wire/v1/log.proto\x12\x0egrantd.wire.v1\x1a\x17grantd/v1/cluster.proto\x1a\x15grantd/v1/write.proto\x1a\x1agrantd/wire/v1/clock.proto\"\xca\x02\n" +
+	"\x18grantd/wire/v1/log.proto\x12\x0egrantd.wire.v1\x1a\x17grantd/v1/cluster.proto\x1a\x15grantd/v1/write.proto\x1a\x1agrantd/wire/v1/clock.proto\"\x80\x03\n" +
 	"\bLogEntry\x121\n" +
 	"\x05clock\x18\x01 \x01(\v2\x1b.grantd.wire.v1.ClockRecordR\x05clock\x12#\n" +
 	"\rclock_failure\x18\x02 \x01(\tR\fclockFailure\x126\n" +
@@ -761,7 +821,8 @@ const file_grantd_wire_v1_log_proto_rawDesc = "" +
 	"\x11membership_change\x18\x04 \x01(\v2 .grantd.wire.v1.MembershipChangeR\x10membershipChange\x128\n" +
 	"\n" +
 	"cold_start\x18\x05 \x01(\v2\x19.grantd.wire.v1.ColdStartR\tcoldStart\x12%\n" +
-	"\x0ecluster_format\x18\x14 \x01(\rR\rclusterFormat\"\x98\x02\n" +
+	"\x0ecluster_format\x18\x14 \x01(\rR\rclusterFormat\x124\n" +
+	"\bcapacity\x18\x15 \x01(\x0e2\x18.grantd.wire.v1.CapacityR\bcapacity\"\x98\x02\n" +
 	"\bProposal\x12-\n" +
 	"\x12origin_incarnation\x18\x01 \x01(\x06R\x11originIncarnation\x12\x1d\n" +
 	"\n" +
@@ -818,7 +879,11 @@ const file_grantd_wire_v1_log_proto_rawDesc = "" +
 	"\x0frecovery_caller\x18\x05 \x01(\v2\x16.grantd.wire.v1.CallerR\x0erecoveryCaller\x129\n" +
 	"\ftrust_record\x18\x1e \x01(\v2\x16.grantd.v1.TrustRecordR\vtrustRecord\x12!\n" +
 	"\fcommit_index\x18\x10 \x01(\x04R\vcommitIndex\x122\n" +
-	"\x16nodes_as_of_unix_nanos\x18\x11 \x01(\x10R\x12nodesAsOfUnixNanosB&Z$polaris.example/grantd/internal/wireb\x06proto3"
+	"\x16nodes_as_of_unix_nanos\x18\x11 \x01(\x10R\x12nodesAsOfUnixNanos*M\n" +
+	"\bCapacity\x12\x18\n" +
+	"\x14CAPACITY_UNSPECIFIED\x10\x00\x12\x12\n" +
+	"\x0eCAPACITY_SPARE\x10\x01\x12\x13\n" +
+	"\x0fCAPACITY_SCARCE\x10\x02B&Z$polaris.example/grantd/internal/wireb\x06proto3"
 
 var (
 	file_grantd_wire_v1_log_proto_rawDescOnce sync.Once
@@ -832,43 +897,45 @@ func file_grantd_wire_v1_log_proto_rawDescGZIP() []byte {
 	return file_grantd_wire_v1_log_proto_rawDescData
 }
 
-var file_grantd_wire_v1_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_grantd_wire_v1_log_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_grantd_wire_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_grantd_wire_v1_log_proto_goTypes = []any{
-	(Member_Role)(0),             // 0: grantd.wire.v1.Member.Role
-	(*LogEntry)(nil),             // 1: grantd.wire.v1.LogEntry
-	(*Proposal)(nil),             // 2: grantd.wire.v1.Proposal
-	(*OrderConstraint)(nil),      // 3: grantd.wire.v1.OrderConstraint
-	(*Caller)(nil),               // 4: grantd.wire.v1.Caller
-	(*Membership)(nil),           // 5: grantd.wire.v1.Membership
-	(*Member)(nil),               // 6: grantd.wire.v1.Member
-	(*MembershipChange)(nil),     // 7: grantd.wire.v1.MembershipChange
-	(*ColdStart)(nil),            // 8: grantd.wire.v1.ColdStart
-	(*ClockRecord)(nil),          // 9: grantd.wire.v1.ClockRecord
-	(*grantdv1.Write)(nil),       // 10: grantd.v1.Write
-	(*grantdv1.Node)(nil),        // 11: grantd.v1.Node
-	(*grantdv1.TrustRecord)(nil), // 12: grantd.v1.TrustRecord
+	(Capacity)(0),                // 0: grantd.wire.v1.Capacity
+	(Member_Role)(0),             // 1: grantd.wire.v1.Member.Role
+	(*LogEntry)(nil),             // 2: grantd.wire.v1.LogEntry
+	(*Proposal)(nil),             // 3: grantd.wire.v1.Proposal
+	(*OrderConstraint)(nil),      // 4: grantd.wire.v1.OrderConstraint
+	(*Caller)(nil),               // 5: grantd.wire.v1.Caller
+	(*Membership)(nil),           // 6: grantd.wire.v1.Membership
+	(*Member)(nil),               // 7: grantd.wire.v1.Member
+	(*MembershipChange)(nil),     // 8: grantd.wire.v1.MembershipChange
+	(*ColdStart)(nil),            // 9: grantd.wire.v1.ColdStart
+	(*ClockRecord)(nil),          // 10: grantd.wire.v1.ClockRecord
+	(*grantdv1.Write)(nil),       // 11: grantd.v1.Write
+	(*grantdv1.Node)(nil),        // 12: grantd.v1.Node
+	(*grantdv1.TrustRecord)(nil), // 13: grantd.v1.TrustRecord
 }
 var file_grantd_wire_v1_log_proto_depIdxs = []int32{
-	9,  // 0: grantd.wire.v1.LogEntry.clock:type_name -> grantd.wire.v1.ClockRecord
-	2,  // 1: grantd.wire.v1.LogEntry.proposals:type_name -> grantd.wire.v1.Proposal
-	7,  // 2: grantd.wire.v1.LogEntry.membership_change:type_name -> grantd.wire.v1.MembershipChange
-	8,  // 3: grantd.wire.v1.LogEntry.cold_start:type_name -> grantd.wire.v1.ColdStart
-	4,  // 4: grantd.wire.v1.Proposal.caller:type_name -> grantd.wire.v1.Caller
-	10, // 5: grantd.wire.v1.Proposal.writes:type_name -> grantd.v1.Write
-	3,  // 6: grantd.wire.v1.Proposal.order_constraints:type_name -> grantd.wire.v1.OrderConstraint
-	6,  // 7: grantd.wire.v1.Membership.members:type_name -> grantd.wire.v1.Member
-	0,  // 8: grantd.wire.v1.Member.role:type_name -> grantd.wire.v1.Member.Role
-	6,  // 9: grantd.wire.v1.MembershipChange.members:type_name -> grantd.wire.v1.Member
-	6,  // 10: grantd.wire.v1.ColdStart.members:type_name -> grantd.wire.v1.Member
-	11, // 11: grantd.wire.v1.ColdStart.nodes:type_name -> grantd.v1.Node
-	4,  // 12: grantd.wire.v1.ColdStart.recovery_caller:type_name -> grantd.wire.v1.Caller
-	12, // 13: grantd.wire.v1.ColdStart.trust_record:type_name -> grantd.v1.TrustRecord
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	10, // 0: grantd.wire.v1.LogEntry.clock:type_name -> grantd.wire.v1.ClockRecord
+	3,  // 1: grantd.wire.v1.LogEntry.proposals:type_name -> grantd.wire.v1.Proposal
+	8,  // 2: grantd.wire.v1.LogEntry.membership_change:type_name -> grantd.wire.v1.MembershipChange
+	9,  // 3: grantd.wire.v1.LogEntry.cold_start:type_name -> grantd.wire.v1.ColdStart
+	0,  // 4: grantd.wire.v1.LogEntry.capacity:type_name -> grantd.wire.v1.Capacity
+	5,  // 5: grantd.wire.v1.Proposal.caller:type_name -> grantd.wire.v1.Caller
+	11, // 6: grantd.wire.v1.Proposal.writes:type_name -> grantd.v1.Write
+	4,  // 7: grantd.wire.v1.Proposal.order_constraints:type_name -> grantd.wire.v1.OrderConstraint
+	7,  // 8: grantd.wire.v1.Membership.members:type_name -> grantd.wire.v1.Member
+	1,  // 9: grantd.wire.v1.Member.role:type_name -> grantd.wire.v1.Member.Role
+	7,  // 10: grantd.wire.v1.MembershipChange.members:type_name -> grantd.wire.v1.Member
+	7,  // 11: grantd.wire.v1.ColdStart.members:type_name -> grantd.wire.v1.Member
+	12, // 12: grantd.wire.v1.ColdStart.nodes:type_name -> grantd.v1.Node
+	5,  // 13: grantd.wire.v1.ColdStart.recovery_caller:type_name -> grantd.wire.v1.Caller
+	13, // 14: grantd.wire.v1.ColdStart.trust_record:type_name -> grantd.v1.TrustRecord
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_grantd_wire_v1_log_proto_init() }
@@ -883,7 +950,7 @@ func file_grantd_wire_v1_log_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_grantd_wire_v1_log_proto_rawDesc), len(file_grantd_wire_v1_log_proto_rawDesc)),
-			NumEnums:      1,
+			NumEnums:      2,
 			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,

@@ -53,9 +53,11 @@ type StoredProgress struct {
 	// The index of the entry that raised the format to 4; 0 if the cluster began in that format.
 	Format4Index uint64 `protobuf:"varint,31,opt,name=format4_index,json=format4Index,proto3" json:"format4_index,omitempty"`
 	// The fields of the default quota that an admin has set.
-	DefaultQuota  *grantdv1.QuotaAmount `protobuf:"bytes,40,opt,name=default_quota,json=defaultQuota,proto3" json:"default_quota,omitempty"`
-	QuotaPeak     *StoredQuotaPeak      `protobuf:"bytes,41,opt,name=quota_peak,json=quotaPeak,proto3" json:"quota_peak,omitempty"`
-	Purge         *StoredPurge          `protobuf:"bytes,42,opt,name=purge,proto3" json:"purge,omitempty"`
+	DefaultQuota *grantdv1.QuotaAmount `protobuf:"bytes,40,opt,name=default_quota,json=defaultQuota,proto3" json:"default_quota,omitempty"`
+	QuotaPeak    *StoredQuotaPeak      `protobuf:"bytes,41,opt,name=quota_peak,json=quotaPeak,proto3" json:"quota_peak,omitempty"`
+	Purge        *StoredPurge          `protobuf:"bytes,42,opt,name=purge,proto3" json:"purge,omitempty"`
+	// That of the last entry with data.
+	Capacity      Capacity `protobuf:"varint,43,opt,name=capacity,proto3,enum=grantd.wire.v1.Capacity" json:"capacity,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -228,6 +230,13 @@ func (x *StoredProgress) GetPurge() *StoredPurge {
 		return x.Purge
 	}
 	return nil
+}
+
+func (x *StoredProgress) GetCapacity() Capacity {
+	if x != nil {
+		return x.Capacity
+	}
+	return Capacity_CAPACITY_UNSPECIFIED
 }
 
 // StoredAuditChain is the position and the bounds of the audit log.
@@ -3278,7 +3287,7 @@ var File_grantd_wire_v1_state_proto protoreflect.FileDescriptor
 
 const file_grantd_wire_v1_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1agrantd/wire/v1/state.proto\x12\x0egrantd.wire.v1\x1a\x15grantd/v1/audit.proto\x1a\x17grantd/v1/cluster.proto\x1a\x19grantd/v1/elevation.proto\x1a\x15grantd/v1/model.proto\x1a\x15grantd/v1/quota.proto\x1a\x15grantd/v1/write.proto\"\x97\a\n" +
+	"\x1agrantd/wire/v1/state.proto\x12\x0egrantd.wire.v1\x1a\x15grantd/v1/audit.proto\x1a\x17grantd/v1/cluster.proto\x1a\x19grantd/v1/elevation.proto\x1a\x15grantd/v1/model.proto\x1a\x15grantd/v1/quota.proto\x1a\x15grantd/v1/write.proto\x1a\x18grantd/wire/v1/log.proto\"\xcd\a\n" +
 	"\x0eStoredProgress\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -3303,7 +3312,8 @@ const file_grantd_wire_v1_state_proto_rawDesc = "" +
 	"\rdefault_quota\x18( \x01(\v2\x16.grantd.v1.QuotaAmountR\fdefaultQuota\x12>\n" +
 	"\n" +
 	"quota_peak\x18) \x01(\v2\x1f.grantd.wire.v1.StoredQuotaPeakR\tquotaPeak\x121\n" +
-	"\x05purge\x18* \x01(\v2\x1b.grantd.wire.v1.StoredPurgeR\x05purge\"\x9c\x05\n" +
+	"\x05purge\x18* \x01(\v2\x1b.grantd.wire.v1.StoredPurgeR\x05purge\x124\n" +
+	"\bcapacity\x18+ \x01(\x0e2\x18.grantd.wire.v1.CapacityR\bcapacity\"\x9c\x05\n" +
 	"\x10StoredAuditChain\x12#\n" +
 	"\rlast_sequence\x18\x01 \x01(\x04R\flastSequence\x12\x1b\n" +
 	"\tlast_hash\x18\x02 \x01(\fR\blastHash\x12,\n" +
@@ -3606,12 +3616,13 @@ var file_grantd_wire_v1_state_proto_goTypes = []any{
 	(*StoredEntryHistory_Removal)(nil),    // 40: grantd.wire.v1.StoredEntryHistory.Removal
 	(*StoredShapes_Shape)(nil),            // 41: grantd.wire.v1.StoredShapes.Shape
 	(*grantdv1.QuotaAmount)(nil),          // 42: grantd.v1.QuotaAmount
-	(*grantdv1.AuditRecord)(nil),          // 43: grantd.v1.AuditRecord
-	(*grantdv1.RoleScope)(nil),            // 44: grantd.v1.RoleScope
-	(*grantdv1.AccessRequest)(nil),        // 45: grantd.v1.AccessRequest
-	(*grantdv1.Principals)(nil),           // 46: grantd.v1.Principals
-	(*grantdv1.Error)(nil),                // 47: grantd.v1.Error
-	(*grantdv1.WriteResult)(nil),          // 48: grantd.v1.WriteResult
+	(Capacity)(0),                         // 43: grantd.wire.v1.Capacity
+	(*grantdv1.AuditRecord)(nil),          // 44: grantd.v1.AuditRecord
+	(*grantdv1.RoleScope)(nil),            // 45: grantd.v1.RoleScope
+	(*grantdv1.AccessRequest)(nil),        // 46: grantd.v1.AccessRequest
+	(*grantdv1.Principals)(nil),           // 47: grantd.v1.Principals
+	(*grantdv1.Error)(nil),                // 48: grantd.v1.Error
+	(*grantdv1.WriteResult)(nil),          // 49: grantd.v1.WriteResult
 }
 var file_grantd_wire_v1_state_proto_depIdxs = []int32{
 	1,  // 0: grantd.wire.v1.StoredProgress.audit:type_name -> grantd.wire.v1.StoredAuditChain
@@ -3619,33 +3630,34 @@ var file_grantd_wire_v1_state_proto_depIdxs = []int32{
 	42, // 2: grantd.wire.v1.StoredProgress.default_quota:type_name -> grantd.v1.QuotaAmount
 	34, // 3: grantd.wire.v1.StoredProgress.quota_peak:type_name -> grantd.wire.v1.StoredQuotaPeak
 	35, // 4: grantd.wire.v1.StoredProgress.purge:type_name -> grantd.wire.v1.StoredPurge
-	3,  // 5: grantd.wire.v1.StoredAuditChain.complete:type_name -> grantd.wire.v1.StoredAuditWindow
-	3,  // 6: grantd.wire.v1.StoredAuditChain.security:type_name -> grantd.wire.v1.StoredAuditWindow
-	4,  // 7: grantd.wire.v1.StoredAuditChain.recent_observations:type_name -> grantd.wire.v1.StoredRecentObservation
-	2,  // 8: grantd.wire.v1.StoredAuditChain.refusal_usages:type_name -> grantd.wire.v1.StoredRefusalUsage
-	43, // 9: grantd.wire.v1.StoredAuditRecord.record:type_name -> grantd.v1.AuditRecord
-	6,  // 10: grantd.wire.v1.StoredAuditRecord.evidence:type_name -> grantd.wire.v1.StoredEvidenceReference
-	20, // 11: grantd.wire.v1.StoredGrant.revocation:type_name -> grantd.wire.v1.StoredRevocation
-	38, // 12: grantd.wire.v1.StoredSpellings.spellings:type_name -> grantd.wire.v1.StoredSpellings.Spelling
-	39, // 13: grantd.wire.v1.StoredDependencies.dependencies:type_name -> grantd.wire.v1.StoredDependencies.Dependency
-	40, // 14: grantd.wire.v1.StoredEntryHistory.removals:type_name -> grantd.wire.v1.StoredEntryHistory.Removal
-	15, // 15: grantd.wire.v1.StoredEntryHistory.unconfirmed_activations:type_name -> grantd.wire.v1.StoredActivation
-	41, // 16: grantd.wire.v1.StoredShapes.shapes:type_name -> grantd.wire.v1.StoredShapes.Shape
-	44, // 17: grantd.wire.v1.StoredRoleBinding.scopes:type_name -> grantd.v1.RoleScope
-	45, // 18: grantd.wire.v1.StoredRequest.request:type_name -> grantd.v1.AccessRequest
-	25, // 19: grantd.wire.v1.StoredRequest.approvals:type_name -> grantd.wire.v1.StoredApproval
-	46, // 20: grantd.wire.v1.StoredRequest.requester_groups:type_name -> grantd.v1.Principals
-	47, // 21: grantd.wire.v1.StoredOutcome.error:type_name -> grantd.v1.Error
-	48, // 22: grantd.wire.v1.StoredOutcome.result:type_name -> grantd.v1.WriteResult
-	42, // 23: grantd.wire.v1.StoredQuota.limit:type_name -> grantd.v1.QuotaAmount
-	33, // 24: grantd.wire.v1.StoredQuota.usages:type_name -> grantd.wire.v1.StoredQuotaUsage
-	37, // 25: grantd.wire.v1.StoredPurge.stack:type_name -> grantd.wire.v1.StoredPurgeFrame
-	36, // 26: grantd.wire.v1.StoredPurge.deferrals:type_name -> grantd.wire.v1.StoredPurgeDeferral
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	43, // 5: grantd.wire.v1.StoredProgress.capacity:type_name -> grantd.wire.v1.Capacity
+	3,  // 6: grantd.wire.v1.StoredAuditChain.complete:type_name -> grantd.wire.v1.StoredAuditWindow
+	3,  // 7: grantd.wire.v1.StoredAuditChain.security:type_name -> grantd.wire.v1.StoredAuditWindow
+	4,  // 8: grantd.wire.v1.StoredAuditChain.recent_observations:type_name -> grantd.wire.v1.StoredRecentObservation
+	2,  // 9: grantd.wire.v1.StoredAuditChain.refusal_usages:type_name -> grantd.wire.v1.StoredRefusalUsage
+	44, // 10: grantd.wire.v1.StoredAuditRecord.record:type_name -> grantd.v1.AuditRecord
+	6,  // 11: grantd.wire.v1.StoredAuditRecord.evidence:type_name -> grantd.wire.v1.StoredEvidenceReference
+	20, // 12: grantd.wire.v1.StoredGrant.revocation:type_name -> grantd.wire.v1.StoredRevocation
+	38, // 13: grantd.wire.v1.StoredSpellings.spellings:type_name -> grantd.wire.v1.StoredSpellings.Spelling
+	39, // 14: grantd.wire.v1.StoredDependencies.dependencies:type_name -> grantd.wire.v1.StoredDependencies.Dependency
+	40, // 15: grantd.wire.v1.StoredEntryHistory.removals:type_name -> grantd.wire.v1.StoredEntryHistory.Removal
+	15, // 16: grantd.wire.v1.StoredEntryHistory.unconfirmed_activations:type_name -> grantd.wire.v1.StoredActivation
+	41, // 17: grantd.wire.v1.StoredShapes.shapes:type_name -> grantd.wire.v1.StoredShapes.Shape
+	45, // 18: grantd.wire.v1.StoredRoleBinding.scopes:type_name -> grantd.v1.RoleScope
+	46, // 19: grantd.wire.v1.StoredRequest.request:type_name -> grantd.v1.AccessRequest
+	25, // 20: grantd.wire.v1.StoredRequest.approvals:type_name -> grantd.wire.v1.StoredApproval
+	47, // 21: grantd.wire.v1.StoredRequest.requester_groups:type_name -> grantd.v1.Principals
+	48, // 22: grantd.wire.v1.StoredOutcome.error:type_name -> grantd.v1.Error
+	49, // 23: grantd.wire.v1.StoredOutcome.result:type_name -> grantd.v1.WriteResult
+	42, // 24: grantd.wire.v1.StoredQuota.limit:type_name -> grantd.v1.QuotaAmount
+	33, // 25: grantd.wire.v1.StoredQuota.usages:type_name -> grantd.wire.v1.StoredQuotaUsage
+	37, // 26: grantd.wire.v1.StoredPurge.stack:type_name -> grantd.wire.v1.StoredPurgeFrame
+	36, // 27: grantd.wire.v1.StoredPurge.deferrals:type_name -> grantd.wire.v1.StoredPurgeDeferral
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_grantd_wire_v1_state_proto_init() }
@@ -3653,6 +3665,7 @@ func file_grantd_wire_v1_state_proto_init() {
 	if File_grantd_wire_v1_state_proto != nil {
 		return
 	}
+	file_grantd_wire_v1_log_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

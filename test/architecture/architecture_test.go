@@ -61,8 +61,11 @@ var pureNamesByImport = map[string][]string{
 		"Minute",
 		"Hour",
 	},
-	// The check index allocates anonymous memory outside the Go heap.
-	"golang.org/x/sys": {"Mmap", "Munmap", "Madvise", "PROT_READ", "PROT_WRITE", "MAP_PRIVATE", "MAP_ANON", "MADV_HUGEPAGE"},
+	// The check index allocates anonymous memory outside the Go heap, and returns its free pages.
+	"golang.org/x/sys": {
+		"Mmap", "Munmap", "Madvise", "Getpagesize",
+		"PROT_READ", "PROT_WRITE", "MAP_PRIVATE", "MAP_ANON", "MADV_HUGEPAGE", "MADV_DONTNEED", "MADV_REMOVE",
+	},
 
 	"google.golang.org/protobuf/types/known/timestamppb": {"Timestamp", "New"},
 }

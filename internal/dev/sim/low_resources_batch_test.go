@@ -18,7 +18,7 @@ func submitMixedBatch(t *testing.T, lowPeerCount int) (results []*pb.WriteResult
 	leader := s.getLeader()
 	peers := slices.DeleteFunc(slices.Clone(s.machines[:voterCount]), func(m *machine) bool { return m == leader })
 	for _, m := range append(peers[:lowPeerCount], leader) {
-		m.process.postEvent(func() { m.process.node.SetResourcesLow(true) })
+		m.process.postEvent(func() { m.process.node.SetResources(true, true) })
 	}
 	s.runFor(time.Second)
 	isDone := false

@@ -50,6 +50,8 @@ type Peer struct {
 	IsRefused bool
 	// ResourcesLow is true while the node is short of disk space or memory.
 	ResourcesLow bool
+	// CapacityScarce is true while the node has too little of either for usage beyond the quotas.
+	CapacityScarce bool
 
 	path pathMeter
 }

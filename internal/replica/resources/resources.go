@@ -7,7 +7,11 @@ import (
 	pb "polaris.example/grantd/api/grantdv1"
 )
 
-const mebibyte = 1 << 20
+const (
+	mebibyte = 1 << 20
+	// scarceFactor times a reserve is left to the callers that stay within their quotas.
+	scarceFactor = 4
+)
 
 // Capacity describes a file system, or the memory of a machine or a control group.
 type Capacity struct{ TotalBytes, AvailableBytes uint64 }
@@ -33,16 +37,18 @@ type Monitor struct {
 
 // ReadStatus returns the present status. A shortage that previous reports lasts until an eighth more than
 // the reserve is available. A resource that cannot be measured has a reserve of 0, and is never short.
-func (m Monitor) ReadStatus(previous *pb.ResourceStatus) *pb.ResourceStatus {
-	status := &pb.ResourceStatus{}
+func (m Monitor) ReadStatus(previous *pb.ResourceStatus, stateSizeBytes uint64) *pb.ResourceStatus {
+	status, wasScarce := &pb.ResourceStatus{StateSizeBytes: stateSizeBytes}, previous.GetCapacityScarce()
 	if disk, err := ReadDiskCapacity(m.Directory); err == nil && disk.TotalBytes > 0 {
 		status.DiskReserveBytes = cmp.Or(m.DiskReserveBytes, GetDiskReserve(disk.TotalBytes))
 		status.DiskLow = isLow(disk.AvailableBytes, status.DiskReserveBytes, previous.GetDiskLow())
+		status.CapacityScarce = isLow(disk.AvailableBytes, scarceFactor*status.DiskReserveBytes+stateSizeBytes, wasScarce)
 	}
 	if memory, err := readMemoryCapacity(cmp.Or(m.root, "/")); err == nil {
 		status.MemoryAvailableBytes = memory.AvailableBytes
 		status.MemoryReserveBytes = cmp.Or(m.MemoryReserveBytes, getMemoryReserve(memory.TotalBytes))
 		status.MemoryLow = isLow(memory.AvailableBytes, status.MemoryReserveBytes, previous.GetMemoryLow())
+		status.CapacityScarce = status.CapacityScarce || isLow(memory.AvailableBytes, scarceFactor*status.MemoryReserveBytes, wasScarce)
 	}
 	return status
 }

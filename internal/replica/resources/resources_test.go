@@ -20,7 +20,7 @@ func TestMemoryIsLowByTheTightestLimit(t *testing.T) {
 	var status *pb.ResourceStatus
 	expectStatus := func(availableMebibytes uint64, isLow bool) {
 		t.Helper()
-		status = monitor.ReadStatus(status)
+		status = monitor.ReadStatus(status, 0)
 		testutil.RequireEqual(t, "available MiB", status.MemoryAvailableBytes/mebibyte, availableMebibytes)
 		testutil.RequireEqual(t, "memory_low", status.MemoryLow, isLow)
 	}
@@ -31,6 +31,10 @@ func TestMemoryIsLowByTheTightestLimit(t *testing.T) {
 	writeFile("proc/self/cgroup", "0::/system.slice/grantd.service")
 	writeFile("sys/fs/cgroup/system.slice/grantd.service/memory.max", "max")
 	expectStatus(4096, false)
+	testutil.RequireEqual(t, "capacity_scarce at five times the reserve", status.CapacityScarce, false)
+	writeFile("proc/meminfo", "MemTotal: 8388608 kB\nMemAvailable: 3145728 kB")
+	expectStatus(3072, false)
+	testutil.RequireEqual(t, "capacity_scarce below four times the reserve", status.CapacityScarce, true)
 
 	writeFile("sys/fs/cgroup/system.slice/memory.max", 2000*mebibyte)
 	writeFile("sys/fs/cgroup/system.slice/memory.stat", "inactive_file", 100*mebibyte, "\nactive_file", 50*mebibyte)
@@ -49,6 +53,12 @@ func TestDiskIsLowBelowItsReserve(t *testing.T) {
 		{Directory: t.TempDir(), DiskReserveBytes: 1 << 60}: true,
 		{Directory: filepath.Join(t.TempDir(), "absent")}:   false,
 	} {
-		testutil.RequireEqual(t, fmt.Sprint("disk_low of ", monitor), monitor.ReadStatus(nil).DiskLow, expected)
+		testutil.RequireEqual(t, fmt.Sprint("disk_low of ", monitor), monitor.ReadStatus(nil, 0).DiskLow, expected)
 	}
+}
+
+func TestCapacityIsScarceWithoutDiskSpaceForATransfer(t *testing.T) {
+	monitor := Monitor{Directory: t.TempDir(), DiskReserveBytes: 1, MemoryReserveBytes: 1}
+	testutil.RequireEqual(t, "capacity_scarce with a small state", monitor.ReadStatus(nil, 1).CapacityScarce, false)
+	testutil.RequireEqual(t, "capacity_scarce with a large state", monitor.ReadStatus(nil, 1<<60).CapacityScarce, true)
 }

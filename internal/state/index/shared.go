@@ -96,6 +96,9 @@ func (x *Index) GetResidentArenaBytes() int64 {
 	return usage.AllocatedBytes + usage.FreeBytes - usage.ReturnedBytes
 }
 
+// GetAvailableBytes returns how much the index can grow until IsNearlyFull. Any goroutine may call it.
+func (x *Index) GetAvailableBytes() int64 { return x.arena.GetAvailableBytes() }
+
 // Reader decides checks from the index of another process. It may be paused or killed at any instruction.
 // The writer has to tell it which horizons have been reached. It is safe for concurrent use.
 type Reader struct{ index *Index }

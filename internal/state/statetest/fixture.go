@@ -43,6 +43,7 @@ type Fixture struct {
 	machineStore *replaceableStore
 	// ClockFailure, if set, makes entries carry no clock.
 	ClockFailure string
+	Capacity     wire.Capacity
 }
 
 func OpenStore(t testing.TB, volume kv.Volume) kv.Store {
@@ -104,7 +105,7 @@ func (f *Fixture) GetInterval() model.Interval {
 
 // NewEntry returns a tick if there are no writes.
 func (f *Fixture) NewEntry(caller *wire.Caller, writes ...*pb.Write) *wire.LogEntry {
-	entry := &wire.LogEntry{ClockFailure: f.ClockFailure}
+	entry := &wire.LogEntry{ClockFailure: f.ClockFailure, Capacity: f.Capacity}
 	if f.ClockFailure == "" {
 		entry.Clock = &wire.ClockRecord{
 			EarliestUnixNanos: int64(f.GetInterval().Earliest),

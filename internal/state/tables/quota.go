@@ -24,6 +24,10 @@ const (
 	provisionerQuotaFactor = 4
 	// indirectQuotaFactor exceeds 1, so that one subject cannot exhaust the quota of the subject that delegated to it.
 	indirectQuotaFactor = 4
+	// While the cluster has spare capacity, the built-in quota exempts up to maxExemptBytes of each record that ends within
+	// maxExemptLifetime. That is an hour, and a minute for the caller's clock. journal/decisions/churn.md has the alternatives.
+	maxExemptLifetime = time.Hour + time.Minute
+	maxExemptBytes    = 1024
 	// PeakLifetime is how long a utilization counts as the peak if its subject is not charged again.
 	PeakLifetime = 10 * time.Minute
 )
@@ -97,17 +101,30 @@ func (q Quota) AddUsage(b keyspace.Bucket, isIndirect bool, grantCount, sizeByte
 // ToProto returns the totals of q, and the limit that applies as of summary.
 func (q Quota) ToProto(summary *Summary) *pb.Quota {
 	limit := OverrideLimit(summary.getDefaultQuotaOf(q.Subject), q.Limit)
-	direct, indirect := &pb.QuotaAmount{}, &pb.QuotaAmount{}
+	direct, indirect, exempt := &pb.QuotaAmount{}, &pb.QuotaAmount{}, &pb.QuotaAmount{}
+	var lastExemptBucket keyspace.Bucket
+	if summary.capacity == wire.Capacity_CAPACITY_SPARE && q.Limit == nil && summary.defaultQuota == nil {
+		lastExemptBucket = keyspace.ChooseBucket(summary.Floor, summary.Floor.Add(maxExemptLifetime))
+	}
 	for _, usage := range q.Usages {
 		total := direct
 		if usage.Indirect {
 			total = indirect
 		}
-		total.GrantCount += uint64(max(usage.GrantCount, 0))
-		total.SizeBytes += uint64(usage.SizeBytes)
+		grantCount, sizeBytes := uint64(max(usage.GrantCount, 0)), uint64(usage.SizeBytes)
+		if keyspace.Bucket(usage.Bucket) <= lastExemptBucket {
+			exemptBytes := min(sizeBytes, grantCount*maxExemptBytes)
+			if !usage.Indirect {
+				exempt.GrantCount += grantCount
+				exempt.SizeBytes += exemptBytes
+			}
+			grantCount, sizeBytes = 0, sizeBytes-exemptBytes
+		}
+		total.GrantCount += grantCount
+		total.SizeBytes += sizeBytes
 	}
 	return &pb.Quota{
-		Subject: q.Subject, Limit: limit, HasOwnLimit: q.Limit != nil, Usage: direct, IndirectUsage: indirect,
+		Subject: q.Subject, Limit: limit, HasOwnLimit: q.Limit != nil, Usage: direct, IndirectUsage: indirect, ExemptUsage: exempt,
 		Utilization: max(computeUtilization(direct, limit), computeUtilization(indirect, limit)/indirectQuotaFactor),
 	}
 }
@@ -117,7 +134,7 @@ func computeUtilization(usage, limit *pb.QuotaAmount) float64 {
 }
 
 // CheckQuota compares only the usage that has grown, so what others delegate never stops a subject itself.
-func CheckQuota(quota *pb.Quota, isIndirect bool) *apierror.Error {
+func (s *Summary) CheckQuota(quota *pb.Quota, isIndirect bool) *apierror.Error {
 	usage := quota.Usage
 	factor := uint64(1)
 	description := "the delegations and memberships issued by"
@@ -130,8 +147,12 @@ func CheckQuota(quota *pb.Quota, isIndirect bool) *apierror.Error {
 	if usage.GrantCount <= maxCount && usage.SizeBytes <= maxBytes {
 		return nil
 	}
-	return apierror.New(apierror.QuotaExceeded, "%s %s would be %d with %d bytes, and the quota is %d with %d bytes",
+	refusal := apierror.New(apierror.QuotaExceeded, "%s %s would be %d with %d bytes, and the quota is %d with %d bytes",
 		description, model.Quote(quota.Subject), usage.GrantCount, usage.SizeBytes, maxCount, maxBytes)
+	if s.capacity == wire.Capacity_CAPACITY_SCARCE && !quota.HasOwnLimit && s.defaultQuota == nil {
+		refusal.Message += "; short-lived ones count too, because the voters have little spare disk space or memory"
+	}
+	return refusal
 }
 
 // QuotaTable reads quotas.
@@ -160,6 +181,9 @@ type QuotaWriter struct {
 	QuotaTable
 	transaction *Transaction
 }
+
+// SetCapacity records the capacity of the current entry.
+func (w QuotaWriter) SetCapacity(capacity wire.Capacity) { w.transaction.Summary.capacity = capacity }
 
 // releaseQuotas follows the removal of g before its expiry.
 func (w QuotaWriter) releaseQuotas(g entity.Grant) {

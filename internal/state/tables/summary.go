@@ -46,6 +46,8 @@ type Summary struct {
 	// defaultQuota and quotaPeak are nil or immutable.
 	defaultQuota *pb.QuotaAmount
 	quotaPeak    *wire.StoredQuotaPeak
+	// capacity is that of the last entry with data.
+	capacity wire.Capacity
 	// historyID is part of the hash of the first cold start, or of the last one that lost data.
 	historyID uint64
 	// clusterFormat is 0 until an entry raises it.
@@ -75,6 +77,7 @@ func (s *Summary) EncodeProgress() *wire.StoredProgress {
 		Purge:                  s.purge.toStored(),
 		DefaultQuota:           s.defaultQuota,
 		QuotaPeak:              s.quotaPeak,
+		Capacity:               s.capacity,
 		HistoryId:              s.historyID,
 		ClusterFormat:          s.clusterFormat,
 		Format4Index:           s.format4Index,
@@ -125,6 +128,7 @@ func (l loader) loadSummary() *Summary {
 		buckets:            l.Listings.ListBuckets(0),
 		defaultQuota:       progress.DefaultQuota,
 		quotaPeak:          progress.QuotaPeak,
+		capacity:           progress.Capacity,
 		historyID:          progress.HistoryId,
 		format4Index:       progress.Format4Index,
 		clusterFormat:      progress.ClusterFormat,

@@ -18,7 +18,6 @@ import (
 	"polaris.example/grantd/internal/state/execution"
 	"polaris.example/grantd/internal/state/keyspace"
 	"polaris.example/grantd/internal/state/statetest"
-	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/state/writes/quota"
 )
 
@@ -75,7 +74,7 @@ func TestDefaultQuotaOfAProvisionerFitsAnOrganizationThatRenamesEveryone(t *test
 	quota := view.Quotas.GetQuota("scim").ToProto(view.Summary)
 	testutil.RequireEqual(t, "charged membership count", quota.Usage.GrantCount, 2)
 	quota.Usage = &pb.QuotaAmount{GrantCount: membershipCount, SizeBytes: membershipCount * quota.Usage.SizeBytes}
-	statetest.RequireReason(t, tables.CheckQuota(quota, false), statetest.Succeeded)
+	statetest.RequireReason(t, f.Machine.GetSummary().CheckQuota(quota, false), statetest.Succeeded)
 }
 
 // newRandomProvisioningWrite returns a write on three users, subjects and groups.

@@ -39,7 +39,7 @@ func CheckQuotaHeadroom(e *execution.Context, recordCount int) *apierror.Error {
 	}
 	quota := e.Quotas.GetQuota(e.Caller.GetSubject()).ToProto(e.Summary)
 	quota.Usage.GrantCount += uint64(recordCount)
-	return tables.CheckQuota(quota, false)
+	return e.Summary.CheckQuota(quota, false)
 }
 
 // ChargeWithoutLimit charges a new membership to its issuer, in a write that can no longer be refused.
@@ -69,7 +69,7 @@ func ChargeRenewal(e *execution.Context, g entity.Grant, expiresAt model.Time, r
 	// A group's administrator renews a membership that another caller added.
 	own := e.Quotas.GetQuota(e.Caller.GetSubject())
 	own.AddUsage(keyspace.ChooseBucket(floor, floor), false, 0, int64(g.SizeVT()+len(reason)))
-	return append(quotas, own), tables.CheckQuota(own.ToProto(e.Summary), false)
+	return append(quotas, own), e.Summary.CheckQuota(own.ToProto(e.Summary), false)
 }
 
 // changeUsages applies change to each quota that g is charged to. Only the issuer of g is refused if that exceeds one.
@@ -79,7 +79,7 @@ func changeUsages(e *execution.Context, g entity.Grant, change func(q tables.Quo
 		change(q, q.Subject != g.Issuer)
 		quota := q.ToProto(e.Summary)
 		e.Quotas.RecordQuotaUtilization(quota)
-		if refusal := tables.CheckQuota(quota, q.Subject != g.Issuer); refusal != nil && g.Issuer == e.Caller.GetSubject() {
+		if refusal := e.Summary.CheckQuota(quota, q.Subject != g.Issuer); refusal != nil && g.Issuer == e.Caller.GetSubject() {
 			return nil, refusal
 		}
 	}
