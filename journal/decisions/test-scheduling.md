@@ -86,3 +86,4 @@ of CPU time, and so did the linter, the simulator and `build_tests`. Now one com
 | Continue all steps of the first phase during the unit tests | Rejected on paper: the mutants write gigabytes, which delays the `fsync` of a test whatever their priority. |
 | Run anything beside the clusters | Rejected on paper, for the reasons at the top of this file. |
 | **Continue the models and the simulator at the lowest priority during the unit tests** | They only compute. They also get half as many processes as there are cores, instead of eight. |
+| **Install the programs of `test_integration` in the first phase** | Moves 39 s out of the serial steps. |
