@@ -128,8 +128,10 @@ type Node struct {
 	parent    Parent
 	forwarder *forwarder.Forwarder
 
-	capacityScarce     bool
-	resourcesLow       bool
+	capacityScarce bool
+	resourcesLow   bool
+	// isDiskTight is the argument of SetDiskTight.
+	isDiskTight        bool
 	isFlushRateLimited bool
 	// wakeupAt is the lease clock at the latest wakeup that was scheduled.
 	wakeupAt time.Duration
@@ -267,6 +269,7 @@ func (n *Node) Receive(from string, envelope *wire.Envelope) {
 		}
 	case *wire.Envelope_RecoveryStatus:
 		n.trust.observeStatus(from, body.RecoveryStatus)
+		n.driver.measureRoundTrip(peer, body.RecoveryStatus)
 		n.driver.recovery.HandleStatus(from, body.RecoveryStatus)
 	default:
 		// Raft ignores the addressee of a message, so identities are fenced here.
@@ -326,16 +329,5 @@ func (n *Node) getCluster() election.Cluster {
 	return election.Cluster{
 		Now: n.tick, Self: n.config.Node, Nodes: n.nodes, NonvotingNodes: n.nonvotingNodes, Peers: n.peers,
 		ExtraDelay: n.delays.Cluster.ToTicks(),
-	}
-}
-
-func (n *Node) startCompaction() {
-	switch n.phase {
-	case phaseStarting:
-	case phaseRunning:
-		// The state machine can be ahead of Raft, which reads the entries that it takes for unapplied before it campaigns.
-		n.diskWork.StartCompaction(n.member.consensus.GetAppliedIndex())
-	default:
-		n.diskWork.StartCompaction(n.summary.Index)
 	}
 }

@@ -1,13 +1,33 @@
 package protocol
 
 import (
+	"time"
+
+	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/protocol/clock"
 	"polaris.example/grantd/internal/protocol/membership"
+	"polaris.example/grantd/internal/protocol/peers"
 	"polaris.example/grantd/internal/protocol/recovery"
 	"polaris.example/grantd/internal/storage"
 	"polaris.example/grantd/internal/wire"
 )
+
+// ListSources returns the other voters, the nearest first.
+func (d *recoveryDriver) ListSources() []*pb.Node {
+	sources := membership.SortByProximity(d.node.nodes, d.node.config.Node)
+	d.node.peers.SortByDistance(sources, membership.FindNode(d.node.nodes, d.node.config.Node).GetSite())
+	return sources
+}
+
+// measureRoundTrip takes the answer of peer to a recovery probe.
+func (d *recoveryDriver) measureRoundTrip(peer *peers.Peer, status *wire.RecoveryStatus) {
+	if status.ProberIncarnation == d.node.incarnation && status.Sequence <= d.probeSequence {
+		// The recovery machine numbers its ticks, and sends its probes in them.
+		sentAt := d.probedAt - clock.Ticks(d.probeSequence-status.Sequence)*recoveryInterval
+		peer.ObserveProbeRoundTrip(time.Duration(d.node.tick-sentAt+1) * clock.TickInterval)
+	}
+}
 
 // catchUp fetches the history through minIndex from the nearest voter that has applied it. The replica keeps raftID.
 func (d *recoveryDriver) catchUp(raftID, minIndex uint64) {
@@ -15,7 +35,7 @@ func (d *recoveryDriver) catchUp(raftID, minIndex uint64) {
 		return
 	}
 	var sources []string
-	for _, node := range membership.SortByProximity(d.node.nodes, d.node.config.Node) {
+	for _, node := range d.ListSources() {
 		if peer := d.node.peers.GetPeer(node.Name); peer.IsReachable(d.node.tick) && peer.AppliedIndex >= minIndex {
 			sources = append(sources, node.Name)
 		}

@@ -16,7 +16,7 @@ const (
 
 // monitorResources tells the node of a shortage of disk space or memory, until the replica stops.
 func (r *Replica) monitorResources(monitor resources.Monitor, logger *slog.Logger) {
-	for wasLow, wasScarce := false, false; r.ctx.Err() == nil; _ = wait.Sleep(r.ctx, resourcePollInterval) {
+	for wasLow, wasScarce, wasTight := false, false, false; r.ctx.Err() == nil; _ = wait.Sleep(r.ctx, resourcePollInterval) {
 		status := monitor.ReadStatus(r.resourceStatus.Load(), r.disk.EstimateStateSize())
 		checkIndex := r.disk.GetMachine().GetIndex()
 		isIndexFull := checkIndex != nil && checkIndex.IsNearlyFull()
@@ -28,7 +28,11 @@ func (r *Replica) monitorResources(monitor resources.Monitor, logger *slog.Logge
 				"disk_low", status.DiskLow, "memory_low", status.MemoryLow, "index_full", isIndexFull)
 			r.runEvent(func() { r.node.SetResources(isLow, isScarce) })
 		}
+		isTight := monitor.IsDiskTight(status)
+		if isTight != wasTight {
+			r.runEvent(func() { r.node.SetDiskTight(isTight) })
+		}
 		r.resourceStatus.Store(status)
-		wasLow, wasScarce = isLow, isScarce
+		wasLow, wasScarce, wasTight = isLow, isScarce, isTight
 	}
 }

@@ -44,12 +44,11 @@ type Options struct {
 	// MaxFlushSize replaces FlushSize for flushSpacing calls of Compact after a flush, because frequent flushes
 	// multiply the work of compactions. The default is 16 MiB if FlushSize has its default, and otherwise FlushSize.
 	MaxFlushSize uint64
-	// TailSize is how much flushed log Compact retains for replicas that lag or
-	// have just installed an image. The default is 64 MiB.
+	// TailSize is how much flushed log Compact retains for replicas that are down or
+	// unreachable. The default is 64 MiB. PinLog retains more.
 	TailSize uint64
-	// TailSizePerGrant raises TailSize for a large state, whose image takes longer to
-	// install. A tail that does not outlast that makes the receiver start again, without
-	// end. The default is 16 if TailSize has its default, and otherwise 0.
+	// TailSizePerGrant raises TailSize for a large state, which takes a replica longer to
+	// load at a restart. The default is 16 if TailSize has its default, and otherwise 0.
 	TailSizePerGrant uint64
 	// CacheSize is how much of the newest log stays in memory. The default is 16 MiB.
 	CacheSize uint64
@@ -98,8 +97,10 @@ type Disk struct {
 	// formatVersion is that of the manifest.
 	formatVersion atomic.Uint32
 	minSyncCount  atomic.Uint64
-	failure       atomic.Pointer[error]
-	abandonOnce   sync.Once
+	// pinnedIndex is the argument of the latest PinLog.
+	pinnedIndex atomic.Uint64
+	failure     atomic.Pointer[error]
+	abandonOnce sync.Once
 	// entryBuffer belongs to the goroutine that calls Save or Install.
 	entryBuffer []byte
 
@@ -214,56 +215,6 @@ func (d *Disk) commitLog(batch kv.Batch, metadata Metadata, logEnd position, syn
 	d.metadata = metadata
 	updateIndex()
 	return metadata, nil
-}
-
-// flushSpacing is in calls of Compact, of which a replica makes one a second.
-const flushSpacing = 8
-
-// Compact flushes the state once Options.FlushSize of log has been applied, and
-// then drops the log that is more than Options.TailSize behind the flush.
-// It drops no entry after maxIndex.
-func (d *Disk) Compact(maxIndex uint64) error {
-	d.compactMutex.Lock()
-	defer d.compactMutex.Unlock()
-	if err := d.getFailure(); err != nil {
-		return err
-	}
-	appliedIndex := d.getAppliedIndex()
-	d.mutex.RLock()
-	unflushedSize := d.index.getSize(d.flushedIndex.Load(), appliedIndex)
-	d.mutex.RUnlock()
-	d.flushCountdown = max(d.flushCountdown-1, 0)
-	if unflushedSize < d.options.FlushSize || d.flushCountdown > 0 && unflushedSize < d.options.MaxFlushSize {
-		return nil
-	}
-	d.flushCountdown = flushSpacing
-	if err := d.state.Load().store.Flush(); err != nil {
-		return d.recordFailure(fmt.Errorf("flush state: %w", err))
-	}
-	d.flushedIndex.Store(appliedIndex)
-	grantCount := uint64(d.GetMachine().GetGrantCount())
-
-	d.rewriteMutex.Lock()
-	defer d.rewriteMutex.Unlock()
-	d.mutex.Lock()
-	oldBase := d.index.base
-	d.index.dropPrefix(
-		max(oldBase.index, min(d.flushedIndex.Load(), maxIndex)),
-		max(d.options.TailSize, d.options.TailSizePerGrant*grantCount),
-	)
-	base := d.index.base
-	d.mutex.Unlock()
-	if base == oldBase {
-		return nil
-	}
-	// No sync: if this batch is lost, the log is merely longer.
-	batch := d.log.NewBatch()
-	deleteEntries(batch, oldBase.index+1, base.index)
-	putMessage(batch, baseKey, base.toProto())
-	if err := batch.Commit(false); err != nil {
-		return d.recordFailure(fmt.Errorf("truncate log through index %d: %w", base.index, err))
-	}
-	return nil
 }
 
 // Close flushes the state, so that the next Open has nothing to replay, and

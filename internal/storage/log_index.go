@@ -104,15 +104,20 @@ func (x *logIndex) appendUncached(added record) {
 	x.records, x.evictedIndex = append(x.records, record{position: added.position, endOffset: endOffset}), added.index
 }
 
-// dropPrefix drops the longest prefix that leaves at least tailSize at or before flushedIndex.
-func (x *logIndex) dropPrefix(flushedIndex, tailSize uint64) {
-	flushed, endOffset := x.getRecords(x.base.index, flushedIndex), x.getEndOffset(flushedIndex)
-	count := sort.Search(len(flushed), func(i int) bool { return endOffset-flushed[i].endOffset < tailSize })
-	if count == 0 {
+// findTailBase returns the highest index that leaves at least tailSize at or before lastIndex, or else that of x.base.
+func (x *logIndex) findTailBase(lastIndex, tailSize uint64) uint64 {
+	records, endOffset := x.getRecords(x.base.index, lastIndex), x.getEndOffset(lastIndex)
+	return x.base.index + uint64(sort.Search(len(records), func(i int) bool { return endOffset-records[i].endOffset < tailSize }))
+}
+
+// dropPrefix drops the entries through baseIndex, which is not below x.base.
+func (x *logIndex) dropPrefix(baseIndex uint64) {
+	dropped := x.getRecords(x.base.index, baseIndex)
+	if len(dropped) == 0 {
 		return
 	}
-	x.base, x.baseOffset = flushed[count-1].position, flushed[count-1].endOffset
+	x.base, x.baseOffset = dropped[len(dropped)-1].position, dropped[len(dropped)-1].endOffset
 	x.evictedIndex = max(x.evictedIndex, x.base.index)
-	clear(x.records[:count])
-	x.records = x.records[count:]
+	clear(dropped)
+	x.records = x.records[len(dropped):]
 }

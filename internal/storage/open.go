@@ -37,6 +37,7 @@ func Open(volume kv.Volume, options Options) (*Disk, error) {
 		return nil, err
 	}
 	d := &Disk{storeDirectory: storeDirectory{volume: volume, options: options}}
+	d.PinLog(NoPin)
 	for _, name := range names {
 		generation := parseGeneration(name)
 		d.lastGeneration.Store(max(d.lastGeneration.Load(), generation))

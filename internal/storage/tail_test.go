@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"polaris.example/grantd/internal/base/testutil"
+	"polaris.example/grantd/internal/storage"
 	"polaris.example/grantd/internal/storage/memorykv"
 )
 
@@ -29,4 +30,21 @@ func TestCompactKeepsTheEntriesAfterMaxIndex(t *testing.T) {
 	if firstIndex, err := disk.FirstIndex(); err != nil || firstIndex == 1 || firstIndex > maxIndex+1 {
 		t.Fatalf("first index is %d with error %v, expected 2 to %d", firstIndex, err, maxIndex+1)
 	}
+}
+
+func TestPinRetainsABoundedLogUntilItEnds(t *testing.T) {
+	const pinnedIndex, tailEntryCount, maxEntryCount = 10, 3, 24
+	disk := createHistory(t, memorykv.NewVolume(), 20, 1)
+	compactLog := func() (firstIndex uint64) {
+		testutil.RequireNoError(t, disk.Compact(math.MaxUint64))
+		firstIndex, err := disk.FirstIndex()
+		testutil.RequireNoError(t, err)
+		return firstIndex
+	}
+	disk.PinLog(pinnedIndex)
+	testutil.RequireEqual(t, "first index with a pin", compactLog(), pinnedIndex+1)
+	commitEntries(t, disk, newTicks(21, 100, 1)...)
+	testutil.RequireEqual(t, "first index beyond the limit of a pin", compactLog(), 100-maxEntryCount+1)
+	disk.PinLog(storage.NoPin)
+	testutil.RequireEqual(t, "first index after the pin", compactLog(), 100-tailEntryCount+1)
 }

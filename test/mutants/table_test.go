@@ -243,7 +243,7 @@ var recoveryMutants = []mutant{
 		edits: []edit{
 			{"storage/disk.go", "io.ReadFull(d.options.Random, metadata.Token[:])", "incrementToken(&metadata.Token)"},
 			{"storage/disk.go", "SetSyncCount(&metadata.Token, syncCount)", ""},
-			{"storage/disk.go", "// Compact flushes the state once", `func incrementToken(token *[16]byte) (int, error) {
+			{"storage/disk.go", "// Close flushes the state, so", `func incrementToken(token *[16]byte) (int, error) {
 					for position := len(token) - 1; ; position-- {
 						if token[position]++; token[position] != 0 {
 							return len(token), nil

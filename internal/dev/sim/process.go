@@ -47,6 +47,8 @@ type process struct {
 	hungTasks  []protocol.Task
 	// grantApplyDuration is what a task takes in addition for each grant that it applies.
 	grantApplyDuration time.Duration
+	// transferSource is the node from which the latest transfer was requested.
+	transferSource string
 	// extraCooldown holds the sequencer.
 	extraCooldown time.Duration
 	// isStateDamaged permits a halt for corruption.
@@ -387,6 +389,7 @@ func (p *process) verifyLastEntry() {
 
 func (p *process) OpenTransfer(source string, request *wire.TransferRequest) (io.ReadCloser, error) {
 	c := p.cluster
+	p.transferSource = source
 	server := drawElement(c, c.findMachines(source)).process
 	if server == nil || server.paused || c.network.blocked[link{p.name, source}] || c.network.blocked[link{source, p.name}] {
 		return nil, errors.New("the source is unreachable")

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/protocol/membership"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -92,6 +93,10 @@ func (v *testVoter) BootstrapCluster(raftID, _ uint64, members []*wire.Member, r
 	v.founded, v.recoveryCaller = true, recoveryCaller
 	v.local.RaftID, v.local.Membership = raftID, &wire.Membership{Index: v.local.LastIndex + 1, Members: members}
 	v.machine.ObserveCurrent()
+}
+
+func (v *testVoter) ListSources() []*pb.Node {
+	return membership.SortByProximity(v.local.Nodes, v.name)
 }
 
 func (v *testVoter) Fetch(source string, raftID uint64) {

@@ -1,8 +1,10 @@
 package recovery
 
 import (
+	"cmp"
 	"slices"
 
+	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/protocol/membership"
 	"polaris.example/grantd/internal/wire"
 )
@@ -38,20 +40,28 @@ func isSuperseded(local Local, leaderMembership *wire.Membership) bool {
 // fetchIfAdmitted reports whether some membership contains the candidate ID, and fetches its history.
 func (m *Machine) fetchIfAdmitted(local Local) bool {
 	var sources []string
-	sameSiteLags := false
-	for _, node := range membership.SortByProximity(local.Nodes, m.node) {
+	// laggingNode is the nearest current voter, if that has yet to apply the admission.
+	var nearestSource, laggingNode *pb.Node
+	for _, node := range m.effects.ListSources() {
 		status := m.getFreshStatus(node.Name)
 		if membership.FindMember(status.GetMembership(), m.candidate.raftID) != nil {
-			sources = append(sources, node.Name)
-		} else if status.GetCurrent() && len(sources) == 0 && node.Site == membership.FindNode(local.Nodes, m.node).GetSite() {
-			sameSiteLags = true
+			sources, nearestSource = append(sources, node.Name), cmp.Or(nearestSource, node)
+		} else if status.GetCurrent() && nearestSource == nil {
+			laggingNode = cmp.Or(laggingNode, node)
 		}
 	}
 	if len(sources) == 0 {
 		return false
 	}
-	m.candidate.admittedTicks++
-	if !sameSiteLags || m.candidate.admittedTicks > sameSiteTimeout {
+	timeout := 0
+	switch {
+	case laggingNode == nil:
+	case laggingNode.Site == membership.FindNode(local.Nodes, m.node).GetSite():
+		timeout = sameSiteTimeout
+	case laggingNode.Site != nearestSource.Site && local.Condition == wire.DiskCondition_DISK_EMPTY:
+		timeout = nearerSiteTimeout
+	}
+	if m.candidate.admittedTicks++; m.candidate.admittedTicks > timeout {
 		// Each failed fetch moves on to the next source.
 		m.effects.Fetch(sources[m.candidate.fetchCount%len(sources)], m.candidate.raftID)
 		m.candidate.fetchCount++

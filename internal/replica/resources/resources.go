@@ -53,6 +53,13 @@ func (m Monitor) ReadStatus(previous *pb.ResourceStatus, stateSizeBytes uint64) 
 	return status
 }
 
+// IsDiskTight reports whether less than twice the disk reserve of status is available.
+// Optional data is then deleted, so that it never causes a shortage.
+func (m Monitor) IsDiskTight(status *pb.ResourceStatus) bool {
+	disk, err := ReadDiskCapacity(m.Directory)
+	return err == nil && disk.AvailableBytes < 2*status.DiskReserveBytes
+}
+
 func isLow(availableBytes, reserveBytes uint64, wasLow bool) bool {
 	return availableBytes < reserveBytes || wasLow && availableBytes < reserveBytes+reserveBytes/8
 }
