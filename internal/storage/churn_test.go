@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"syscall"
 	"testing"
@@ -242,7 +243,7 @@ func measureDirectoryMiB(directory string) (size int64) {
 // openChurnDisk opens directory with the runtime settings of a replica.
 func openChurnDisk(b *testing.B, directory string) *storage.Disk {
 	daemon.TuneRuntime(b.Context())
-	volume, err := pebblekv.OpenVolume(directory, pebblekv.Options{})
+	volume, err := pebblekv.OpenVolume(directory, pebblekv.Options{CoreCount: runtime.NumCPU()})
 	testutil.RequireNoError(b, err)
 	disk := openDisk(b, volume, storage.Options{})
 	b.Cleanup(func() {

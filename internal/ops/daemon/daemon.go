@@ -122,7 +122,7 @@ func RunReplica(ctx context.Context, options ReplicaOptions) (err error) {
 	TuneRuntime(ctx)
 
 	// The volume's lock comes first: it shows that sockets at this node's paths are stale.
-	volume, err := pebblekv.OpenVolume(settings.DataDirectory, pebblekv.Options{Logger: logger})
+	volume, err := pebblekv.OpenVolume(settings.DataDirectory, pebblekv.Options{Logger: logger, CoreCount: coreCount})
 	if err != nil {
 		return err
 	}

@@ -1,8 +1,6 @@
 package pebblekv
 
 import (
-	"runtime"
-
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 
@@ -46,7 +44,7 @@ func (s *store) newPebbleOptions() *pebble.Options {
 	options.EventListener.FlushEnd = scheduler.countFlush
 	options.DisableWAL = true
 	// Compactions cost in proportion to the number of flushes. A memtable reaches its size only under load.
-	coreCount := min(max(runtime.GOMAXPROCS(0), 2), 8)
+	coreCount := min(s.volume.options.CoreCount, 8)
 	options.MemTableSize = uint64(min(coreCount, 4)) * (16 << 20)
 	options.MemTableStopWritesThreshold = 4
 	options.CacheSize = 2*int64(options.MemTableSize) + int64(coreCount)*(24<<20) // memtables are charged to the cache

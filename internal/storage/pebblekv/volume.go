@@ -19,7 +19,6 @@ import (
 	"log/slog"
 	"os"
 	"regexp"
-	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -48,7 +47,9 @@ type Options struct {
 	Logger *slog.Logger
 	// FS replaces the operating system's file system, to inject faults.
 	FS vfs.FS
-	// ExportBytesPerSecond limits all exports together. The default is 50 MB/s for each core, of at least two.
+	// CoreCount sizes the memtables and the cache of a state store, and is raised to 2. It is below a replica's GOMAXPROCS.
+	CoreCount int
+	// ExportBytesPerSecond limits all exports together. The default is 50 MB/s for each core.
 	ExportBytesPerSecond int
 	// OnFatal is called when the disk has failed; the default exits with status 1.
 	// If it returns, the goroutine that met the failure blocks forever.
@@ -80,9 +81,10 @@ func OpenVolume(directory string, options Options) (*Volume, error) {
 	if options.OnFatal == nil {
 		options.OnFatal = func(error) { os.Exit(1) }
 	}
+	options.CoreCount = max(options.CoreCount, 2)
 	v := &Volume{
 		directory: directory, options: options, stores: map[string]*store{},
-		exportLimiter: rate.NewLimiter(rate.Limit(cmp.Or(options.ExportBytesPerSecond, 50e6*max(runtime.NumCPU(), 2))), imageChunkSize),
+		exportLimiter: rate.NewLimiter(rate.Limit(cmp.Or(options.ExportBytesPerSecond, 50e6*options.CoreCount)), imageChunkSize),
 	}
 	err := v.createDirectory(directory)
 	if err != nil {
