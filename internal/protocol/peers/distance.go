@@ -14,7 +14,8 @@ func (p *Peer) ObserveProbeRoundTrip(sample time.Duration) {
 	p.ProbeRoundTrip = min(cmp.Or(p.ProbeRoundTrip, sample), sample)
 }
 
-// SortByDistance sorts nodes by the shortest known round trip to their site. Those in ownSite come first, and those in unmeasured sites last.
+// SortByDistance sorts nodes by the shortest known round trip to their site.
+// Those in ownSite come first, and those in unmeasured sites last.
 func (t Table) SortByDistance(nodes []*pb.Node, ownSite string) {
 	const unknown = time.Duration(math.MaxInt64)
 	roundTripsBySite := map[string]time.Duration{}

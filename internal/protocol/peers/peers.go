@@ -23,7 +23,8 @@ type Peer struct {
 	// RepliedAt is when the node last answered a lease round, which takes both directions of the link.
 	RepliedAt clock.Ticks
 	RoundTrip time.Duration
-	// ProbeRoundTrip is the shortest time in which the node has answered a recovery probe, or 0. A replica without a Raft ID has no RoundTrip.
+	// ProbeRoundTrip is the shortest time in which the node has answered a recovery probe, or 0.
+	// A replica without a Raft ID has no RoundTrip.
 	ProbeRoundTrip time.Duration
 	// RequestedAt is when the node last sent a lease round.
 	RequestedAt clock.Ticks
