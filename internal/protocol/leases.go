@@ -6,7 +6,6 @@ import (
 	"polaris.example/grantd/internal/protocol/exchange"
 	"polaris.example/grantd/internal/protocol/lease"
 	"polaris.example/grantd/internal/protocol/membership"
-	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -42,12 +41,13 @@ func (m *raftMember) hasQuorum() bool { return m.leases.HasQuorum(m.node.tick) }
 
 func (m *raftMember) getLeaseDurations() lease.Durations {
 	n := m.node
-	// A grantor of version 0.4.0 lets a shorter request end a longer lease, so durations are constant while one can be in the cluster.
-	if n.summary.GetClusterFormat() < migration.Format5 {
+	// The guarantees of five voters bound the stale answers after an undeclared freeze by constant durations. Those are also
+	// necessary while version 0.4.0 can be in the cluster, because its grantor lets a shorter request end a longer lease.
+	if m.Quorum.GetFaultModel().GetQuorumOverlap() <= 1 {
 		return lease.GetDurations(n.config.MayFreeze, 0)
 	}
 	durations := lease.GetDurations(n.config.MayFreeze, n.delays.Own)
-	if m.Quorum.GetFaultModel().GetQuorumOverlap() > 1 && !n.config.canUseCallerClocks() {
+	if !n.config.canUseCallerClocks() {
 		return durations.OmitCallerMargin()
 	}
 	return durations

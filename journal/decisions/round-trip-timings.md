@@ -27,6 +27,8 @@ Of the timings that grow, only a lease's duration bears on which writes a check 
 
 ## What stays constant
 
+- The leases of five voters. They first grew too, which raised two published bounds on stale answers after an undeclared freeze from 300 and 400 ms to 600.
+  Limiting a lease to 300 ms after its replies arrive would bound the stale period, but not its distance from the wake-up, so it was not built. The cost is that of version 0.4.0: quorum rounds beyond 250 ms.
 - The renewal margin is a rule of apply. If a release takes longer than it, a check of a grant that has just expired waits, and is still right.
 - Subleases stay within a site.
 - A `may-freeze` lease is honored for 800 ms, which must cover the age of the lease and that of a caller's anchor. With `independent_callers`, a distant replica therefore often needs another proof.

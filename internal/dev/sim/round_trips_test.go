@@ -64,6 +64,9 @@ func TestChecksStayLocalAtTheLongestRoundTrip(t *testing.T) {
 					t.Errorf("the write took %v of simulated time, expected at most 2.6 s", latency)
 				}
 				s.runFor(4 * time.Second)
+				if count == 5 {
+					return // Their leases keep their duration, so the checks above take quorum rounds.
+				}
 				for _, m := range survivors {
 					testutil.RequireEqual(t, "quorum checks at "+m.name, m.getStatus().QuorumCheckCount, 0)
 				}
@@ -106,7 +109,7 @@ func (s scenario) recordLongestLease(longest *time.Duration) {
 }
 
 func TestPausesAndDelaysLengthenNoLease(t *testing.T) {
-	s := newScenario(t, Options{Seed: 1})
+	s := newScenario(t, Options{Seed: 1, VoterCount: 6})
 	var longest time.Duration
 	s.recordLongestLease(&longest)
 	s.network.faultRate = 0.2
@@ -119,12 +122,16 @@ func TestPausesAndDelaysLengthenNoLease(t *testing.T) {
 	testutil.RequireEqual(t, "longest lease", longest, lease.GetDurations(false, 0).Honored)
 }
 
-func TestLeasesAreConstantInFormat4(t *testing.T) {
-	s := newScenario(t, Options{Seed: 1, MaxFormat: migration.Format4, RoundTrips: globalRoundTrips})
-	var longest time.Duration
-	s.recordLongestLease(&longest)
-	s.verifyService(s.machines)
-	testutil.RequireEqual(t, "longest lease", longest, lease.GetDurations(false, 0).Honored)
+func TestLeasesOfFiveVotersAreConstant(t *testing.T) {
+	for _, format := range []migration.Format{migration.Format4, migration.Format5} {
+		t.Run(fmt.Sprint(format), func(t *testing.T) {
+			s := newScenario(t, Options{Seed: 1, MaxFormat: format, RoundTrips: globalRoundTrips})
+			var longest time.Duration
+			s.recordLongestLease(&longest)
+			s.verifyService(s.machines)
+			testutil.RequireEqual(t, "longest lease", longest, lease.GetDurations(false, 0).Honored)
+		})
+	}
 }
 
 func TestTwoFaultsAtTheLongestRoundTripStallNoWriteBeyondACheckTimeout(t *testing.T) {
