@@ -41,6 +41,7 @@ The [glossary](../docs/glossary.md) defines the terms. An entry's figures, names
 |  | [cold-start-with-a-hung-disk](decisions/cold-start-with-a-hung-disk.md) | How does a cold start finish while one disk hangs? |
 |  | [disaster-recovery](decisions/disaster-recovery.md) | How is a backup restored, or the floor lowered, without reviving access? |
 |  | [log-archive](decisions/log-archive.md) | How does a restore reach the lost cluster's exact state? |
+|  | [object-storage](decisions/object-storage.md) | How do backups, the log and the audit archive reach S3-compatible storage? |
 |  | [site-replacement](decisions/site-replacement.md) | How do new machines join without a quorum, with the right settings and list of nodes? |
 |  | [six-voters](decisions/six-voters.md) | How do six voters survive a site and a further voter, and how do five become six? |
 |  | [trust-record](decisions/trust-record.md) | How does every node learn the newest nodes, keys and authorities? |

@@ -17,9 +17,9 @@ import (
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/client"
 	"polaris.example/grantd/internal/agent"
+	"polaris.example/grantd/internal/base/loopback"
 	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/dev/apiclient"
-	"polaris.example/grantd/internal/dev/devcluster"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/model/writekind"
@@ -120,7 +120,7 @@ func TestAgentForwardsWritesChecksAndStreams(t *testing.T) {
 
 func TestAgentOnLoopbackHasOnlyItsOwnAuthority(t *testing.T) {
 	cluster, directory := harness.GetSharedCluster(t), t.TempDir()
-	port, reservation, err := devcluster.ReservePorts(1)
+	port, reservation, err := loopback.ReservePorts(1)
 	harness.RequireNoError(t, err)
 	defer reservation.Close()
 	address, credentials := fmt.Sprint("127.0.0.1:", port), issueCredentials(t, cluster, "service:loopback")

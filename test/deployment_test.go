@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"testing"
 
+	"polaris.example/grantd/internal/base/loopback"
 	"polaris.example/grantd/internal/config"
 	"polaris.example/grantd/internal/dev/devcluster"
 	"polaris.example/grantd/test/harness"
@@ -18,7 +19,7 @@ import (
 // reserveHost returns a loopback HOST:PORT with three free ports.
 func reserveHost(t *testing.T) string {
 	t.Helper()
-	port, reservation, err := devcluster.ReservePorts(3)
+	port, reservation, err := loopback.ReservePorts(3)
 	harness.RequireNoError(t, err)
 	t.Cleanup(func() { _ = reservation.Close() })
 	return fmt.Sprint("127.0.0.1:", port)

@@ -18,6 +18,7 @@ import (
 	"testing"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/base/loopback"
 	"polaris.example/grantd/internal/config"
 	"polaris.example/grantd/internal/dev/devcluster"
 	"polaris.example/grantd/internal/integration/scim"
@@ -172,7 +173,7 @@ func TestSCIMListenerServesARenewedCertificateOfAnotherAuthority(t *testing.T) {
 		return newProviderClient(authority.Certificate)
 	}
 	firstClient := installCertificate()
-	firstPort, reservation, err := devcluster.ReservePorts(5)
+	firstPort, reservation, err := loopback.ReservePorts(5)
 	harness.RequireNoError(t, err)
 	defer reservation.Close()
 	var origins []string

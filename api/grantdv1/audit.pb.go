@@ -176,20 +176,23 @@ const (
 	AuditGap_MEMBERSHIPS_UNKNOWN AuditGap_Cause = 7
 	// The membership history exceeds a limit, so include_inherited can omit events, or list some of ended grants.
 	AuditGap_INHERITANCE_LIMIT AuditGap_Cause = 8
+	// The search read a copy of the archive, which lacks the records.
+	AuditGap_NOT_COPIED AuditGap_Cause = 12
 )
 
 // Enum value maps for AuditGap_Cause.
 var (
 	AuditGap_Cause_name = map[int32]string{
-		0: "CAUSE_UNSPECIFIED",
-		1: "EXPIRED",
-		2: "OVER_BUDGET",
-		3: "FETCHING",
-		4: "LOST",
-		5: "CHECK_REPLICA",
-		6: "CASCADE_UNKNOWN",
-		7: "MEMBERSHIPS_UNKNOWN",
-		8: "INHERITANCE_LIMIT",
+		0:  "CAUSE_UNSPECIFIED",
+		1:  "EXPIRED",
+		2:  "OVER_BUDGET",
+		3:  "FETCHING",
+		4:  "LOST",
+		5:  "CHECK_REPLICA",
+		6:  "CASCADE_UNKNOWN",
+		7:  "MEMBERSHIPS_UNKNOWN",
+		8:  "INHERITANCE_LIMIT",
+		12: "NOT_COPIED",
 	}
 	AuditGap_Cause_value = map[string]int32{
 		"CAUSE_UNSPECIFIED":   0,
@@ -201,6 +204,7 @@ var (
 		"CASCADE_UNKNOWN":     6,
 		"MEMBERSHIPS_UNKNOWN": 7,
 		"INHERITANCE_LIMIT":   8,
+		"NOT_COPIED":          12,
 	}
 )
 
@@ -1859,12 +1863,12 @@ const file_grantd_v1_audit_proto_rawDesc = "" +
 	"\amatches\x18\x01 \x03(\v2\x15.grantd.v1.AuditMatchR\amatches\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12'\n" +
 	"\x04gaps\x18\x03 \x03(\v2\x13.grantd.v1.AuditGapR\x04gaps\x12!\n" +
-	"\fis_preparing\x18\x04 \x01(\bR\visPreparing\"\xed\x02\n" +
+	"\fis_preparing\x18\x04 \x01(\bR\visPreparing\"\xfd\x02\n" +
 	"\bAuditGap\x12/\n" +
 	"\x05cause\x18\x01 \x01(\x0e2\x19.grantd.v1.AuditGap.CauseR\x05cause\x12%\n" +
 	"\x0efirst_sequence\x18\x02 \x01(\x04R\rfirstSequence\x12#\n" +
 	"\rlast_sequence\x18\x03 \x01(\x04R\flastSequence\x125\n" +
-	"\bend_time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\aendTime\"\xac\x01\n" +
+	"\bend_time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\aendTime\"\xbc\x01\n" +
 	"\x05Cause\x12\x15\n" +
 	"\x11CAUSE_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aEXPIRED\x10\x01\x12\x0f\n" +
@@ -1874,7 +1878,9 @@ const file_grantd_v1_audit_proto_rawDesc = "" +
 	"\rCHECK_REPLICA\x10\x05\x12\x13\n" +
 	"\x0fCASCADE_UNKNOWN\x10\x06\x12\x17\n" +
 	"\x13MEMBERSHIPS_UNKNOWN\x10\a\x12\x15\n" +
-	"\x11INHERITANCE_LIMIT\x10\b\"\x81\x03\n" +
+	"\x11INHERITANCE_LIMIT\x10\b\x12\x0e\n" +
+	"\n" +
+	"NOT_COPIED\x10\f\"\x81\x03\n" +
 	"\n" +
 	"AuditMatch\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x14\n" +

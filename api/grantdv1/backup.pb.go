@@ -161,10 +161,12 @@ func (x *CreateBackupResponse) GetData() []byte {
 type ReadLogSegmentRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The index and the hash of the last entry that the caller has.
-	AfterIndex    uint64 `protobuf:"varint,1,opt,name=after_index,json=afterIndex,proto3" json:"after_index,omitempty"`
-	AfterHash     []byte `protobuf:"bytes,2,opt,name=after_hash,json=afterHash,proto3" json:"after_hash,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AfterIndex uint64 `protobuf:"varint,1,opt,name=after_index,json=afterIndex,proto3" json:"after_index,omitempty"`
+	AfterHash  []byte `protobuf:"bytes,2,opt,name=after_hash,json=afterHash,proto3" json:"after_hash,omitempty"`
+	// The caller cannot upload its copy at present, so the voter does not report after_index as copied.
+	UploadIsFailing bool `protobuf:"varint,3,opt,name=upload_is_failing,json=uploadIsFailing,proto3" json:"upload_is_failing,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReadLogSegmentRequest) Reset() {
@@ -209,6 +211,13 @@ func (x *ReadLogSegmentRequest) GetAfterHash() []byte {
 		return x.AfterHash
 	}
 	return nil
+}
+
+func (x *ReadLogSegmentRequest) GetUploadIsFailing() bool {
+	if x != nil {
+		return x.UploadIsFailing
+	}
+	return false
 }
 
 type ReadLogSegmentResponse struct {
@@ -405,12 +414,13 @@ const file_grantd_v1_backup_proto_rawDesc = "" +
 	"\x16grantd/v1/backup.proto\x12\tgrantd.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x15\n" +
 	"\x13CreateBackupRequest\"*\n" +
 	"\x14CreateBackupResponse\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\"W\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\"\x83\x01\n" +
 	"\x15ReadLogSegmentRequest\x12\x1f\n" +
 	"\vafter_index\x18\x01 \x01(\x04R\n" +
 	"afterIndex\x12\x1d\n" +
 	"\n" +
-	"after_hash\x18\x02 \x01(\fR\tafterHash\"\xd5\x02\n" +
+	"after_hash\x18\x02 \x01(\fR\tafterHash\x12*\n" +
+	"\x11upload_is_failing\x18\x03 \x01(\bR\x0fuploadIsFailing\"\xd5\x02\n" +
 	"\x16ReadLogSegmentResponse\x12L\n" +
 	"\n" +
 	"continuity\x18\x01 \x01(\x0e2,.grantd.v1.ReadLogSegmentResponse.ContinuityR\n" +

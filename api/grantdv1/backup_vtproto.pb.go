@@ -124,6 +124,16 @@ func (m *ReadLogSegmentRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UploadIsFailing {
+		i--
+		if m.UploadIsFailing {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.AfterHash) > 0 {
 		i -= len(m.AfterHash)
 		copy(dAtA[i:], m.AfterHash)
@@ -335,6 +345,9 @@ func (m *ReadLogSegmentRequest) SizeVT() (n int) {
 	l = len(m.AfterHash)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.UploadIsFailing {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -622,6 +635,26 @@ func (m *ReadLogSegmentRequest) UnmarshalVT(dAtA []byte) error {
 				m.AfterHash = []byte{}
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UploadIsFailing", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.UploadIsFailing = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

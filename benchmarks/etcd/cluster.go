@@ -17,6 +17,7 @@ import (
 	"go.uber.org/zap"
 
 	"polaris.example/grantd/client"
+	"polaris.example/grantd/internal/base/loopback"
 	"polaris.example/grantd/internal/dev/bench"
 	"polaris.example/grantd/internal/dev/devcluster"
 	"polaris.example/grantd/internal/pki"
@@ -53,7 +54,7 @@ type cluster struct {
 // startCluster returns once every member serves and s.Leader leads. It pins this process to the load's cores.
 func startCluster(ctx context.Context, s settings, roundTrips [3]time.Duration, cores bench.CoreLayout) (_ *cluster, err error) {
 	c := &cluster{topology: topology{settings: s, RoundTrips: roundTrips}, cores: cores, processes: map[string]*exec.Cmd{}}
-	if c.FirstPort, c.reservation, err = devcluster.ReservePorts(2 * len(devcluster.Voters)); err != nil {
+	if c.FirstPort, c.reservation, err = loopback.ReservePorts(2 * len(devcluster.Voters)); err != nil {
 		return nil, err
 	}
 	defer func() {

@@ -11,6 +11,8 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/client"
+	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/replica/auditarchive"
 	"polaris.example/grantd/internal/state/audit"
 )
 
@@ -40,7 +42,7 @@ func newAuditListCommand() *cobra.Command {
 	limit := flags.Uint32("limit", 100, "the highest `count` of events")
 	flags.StringVar(&request.PageToken, "page-token", "", "continue an earlier list with the same filters from this `token`")
 	bindOperands(command)
-	return newClientCommand(command, func(ctx context.Context, s *session) error {
+	listEvents := func(output printer, queryPage func() (*pb.QueryAuditResponse, error)) error {
 		if *limit == 0 {
 			return errors.New("--limit is 0, expected at least 1")
 		}
@@ -48,7 +50,7 @@ func newAuditListCommand() *cobra.Command {
 		all := &pb.QueryAuditResponse{}
 		for hasMore := true; hasMore && uint32(len(all.Matches)) < *limit; hasMore = request.PageToken != "" {
 			request.PageSize = min(listPageSize, *limit-uint32(len(all.Matches)))
-			page, err := s.client.QueryAudit(ctx, request)
+			page, err := queryPage()
 			if err != nil {
 				return err
 			}
@@ -57,7 +59,7 @@ func newAuditListCommand() *cobra.Command {
 		}
 		all.NextPageToken = request.PageToken
 		defer printOmissions(command, all)
-		return s.printResult(all, func(t *table) {
+		return output.printResult(all, func(t *table) {
 			t.addRow("TIME", "INDEX", "CALLER", "OPERATION", "OUTCOME", "SUBJECT", "RESOURCE", "ID", "REASON")
 			for _, match := range all.Matches {
 				change := match.GetEvent().GetChange()
@@ -71,7 +73,17 @@ func newAuditListCommand() *cobra.Command {
 					outcome, formatChangeSubject(change), formatChangeTarget(change), getChangeID(change), match.GetReason())
 			}
 		})
+	}
+	newClientCommand(command, func(ctx context.Context, s *session) error {
+		return listEvents(s.printer, func() (*pb.QueryAuditResponse, error) { return s.client.QueryAudit(ctx, request) })
 	})
+	addArchiveFlag(command, []string{"include-inherited"}, func(output printer, archive *auditarchive.Copy) error {
+		if last := archive.GetLastHeader(); end.timestamp == nil || model.TimeFromProto(end.timestamp) > model.Time(last.MaxFloorUnixNanos) {
+			defer command.PrintErrf("incomplete: the copy ends with record %d at %s\n", last.LastSequence, model.Time(last.MaxFloorUnixNanos))
+		}
+		return listEvents(output, func() (*pb.QueryAuditResponse, error) { return archive.QueryAudit(request) })
+	})
+	return command
 }
 
 // printOmissions says on standard error what a list lacks.

@@ -18,6 +18,7 @@ import (
 	"polaris.example/grantd/client"
 	"polaris.example/grantd/internal/base/filelock"
 	"polaris.example/grantd/internal/base/wait"
+	"polaris.example/grantd/internal/replica/auditarchive"
 	"polaris.example/grantd/internal/state/audit"
 )
 
@@ -52,7 +53,7 @@ func newAuditExportCommand() *cobra.Command {
 	flags.StringVar(&e.path, "output", "", "append to this `file` instead of standard output")
 	bindOperands(command)
 	command.Annotations = map[string]string{longRunningAnnotation: "true"}
-	return newClientCommand(command, func(ctx context.Context, s *session) (err error) {
+	newClientCommand(command, func(ctx context.Context, s *session) (err error) {
 		// Standard output holds only records, so an error is not printed there.
 		s.isJSON, e.output = false, bufio.NewWriter(s.output)
 		if e.file, err = e.openFile(s.output); err != nil {
@@ -70,6 +71,10 @@ func newAuditExportCommand() *cobra.Command {
 		}
 		return err
 	})
+	addArchiveFlag(command, []string{"follow", "output"}, func(output printer, archive *auditarchive.Copy) error {
+		return exportArchive(output.output, archive, e.request.StartSequence)
+	})
+	return command
 }
 
 // openFile opens --output, or the regular file that the shell redirected standard output to, which it opened only for writing.

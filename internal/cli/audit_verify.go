@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"polaris.example/grantd/internal/config"
+	"polaris.example/grantd/internal/ops/backup"
 	"polaris.example/grantd/internal/state/audit"
 )
 
@@ -49,6 +50,7 @@ func newAuditVerifyCommand() *cobra.Command {
 		Use:   "verify FILE...",
 		Short: "Verify an export offline: the hash chain and the witnesses' signatures",
 		Long: "Verify an export offline. The files must be consecutive; \"-\" is standard input. The exit status is 1 if it is not intact.\n" +
+			"FILE can also be the directory or the s3:// location of \"grantd backup follow\", which is verified up to --last-hash.\n" +
 			"Only --last-hash, from \"grantd audit status\", shows that the end is not cut off and that the chain was not recomputed.",
 		Example: "  grantd audit verify audit.jsonl --config a1/config.json --last-hash 9f2c...",
 		Args:    cobra.MinimumNArgs(1),
@@ -100,6 +102,16 @@ func (f *auditVerifyFlags) verifyFiles(command *cobra.Command, paths []string) (
 		return exitError(exitRefused)
 	}
 	for _, path := range paths {
+		if isArchiveLocation(path) {
+			archive, err := backup.OpenAuditCopy(path)
+			if err != nil {
+				return err
+			}
+			if err := verifyArchive(&verifier, archive, f.lastHash); err != nil {
+				return reportViolation(fmt.Errorf("%s: %w", path, err))
+			}
+			continue
+		}
 		input := io.NopCloser(command.InOrStdin())
 		if path != "-" {
 			if input, err = os.Open(path); err != nil {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/ops/backup"
 	"polaris.example/grantd/internal/replica/logarchive"
 )
@@ -30,7 +32,10 @@ committed log after each of them, and the audit archive.
 
 Run it on a machine that survives the loss of the cluster. A restore from
 DIRECTORY then loses only the last moments before that loss. The command needs
-the admin role. It continues through outages, and resumes after a restart.`,
+the admin role. It continues through outages, and resumes after a restart.
+
+With --upload, the endpoint and the credentials come from AWS_ENDPOINT_URL,
+AWS_ACCESS_KEY_ID and the other settings of the AWS tools, or the machine's role.`,
 		Example:     "  grantd backup follow /var/lib/grantd-backup --directory prod",
 		Args:        cobra.ExactArgs(1),
 		Annotations: map[string]string{longRunningAnnotation: "true"},
@@ -39,6 +44,7 @@ the admin role. It continues through outages, and resumes after a restart.`,
 	backupInterval, flags := durationValue(24*time.Hour), command.Flags()
 	flags.Var(&backupInterval, "backup-interval", "time between two backups, which bounds the log that a restore applies")
 	flags.IntVar(&options.KeptBackupCount, "keep-backups", 7, "the `number` of backups to keep, each with its log")
+	flags.StringVar(&options.Upload, "upload", "", "also copy DIRECTORY to S3-compatible storage at this `s3://BUCKET/PREFIX`")
 	flags.BoolVar(&options.Once, "once", false, "exit as soon as DIRECTORY is current")
 	return newClientCommand(command, func(ctx context.Context, s *session) error {
 		options.Directory, options.BackupInterval = flags.Arg(0), time.Duration(backupInterval)
@@ -94,11 +100,27 @@ func addLogFlags(command *cobra.Command, archives *backup.Archives) {
 	flags.StringArrayVar(&archives.TrustedKeys, "trust-key", nil, "also accept signatures by this former peer `key`; repeatable")
 }
 
+// untilValue is a time that ends the log of archives.
+type untilValue struct {
+	timeValue
+	archives *backup.Archives
+}
+
+func (v *untilValue) Set(text string) error {
+	err := v.timeValue.Set(text)
+	if v.archives.End = (&logarchive.End{Time: model.TimeFromProto(v.timestamp)}); err == nil && v.archives.End.Time <= 0 {
+		err = errors.New("expected a time after 1970")
+	}
+	return err
+}
+
 func addInputFlags(command *cobra.Command, input *backup.Input) {
 	flags := command.Flags()
 	flags.StringArrayVar(&input.Directories, "archive", nil,
-		"a `directory` with more of the archived log or the audit archive, such as an old data directory; repeatable")
+		"a `directory` or s3:// location with more of the archived log or the audit archive, such as an old data directory; repeatable")
 	addLogFlags(command, &input.Archives)
+	flags.Var(&untilValue{archives: &input.Archives}, "until", "apply the log only up to this RFC 3339 time, and lose all later writes")
+	command.MarkFlagsMutuallyExclusive("until", "log-end")
 	flags.BoolVar(&input.AllowUnsigned, "allow-unsigned", false, "accept a backup without a signature, as versions up to 0.4.0 wrote")
 }
 
@@ -108,8 +130,9 @@ func newBackupVerifyCommand() *cobra.Command {
 		Short: "Prove that a backup and its log can be restored, without a cluster",
 		Long: `Restore BACKUP under $TMPDIR, read all of its state, and apply the archived log.
 
-BACKUP is a backup file, or the directory of "grantd backup follow". With
---nodes-from, the command also refuses the signers that a restore would refuse.`,
+BACKUP is a backup file or the directory of "grantd backup follow", here or at
+s3://BUCKET/PREFIX. With --nodes-from, the command also refuses the signers that
+a restore would refuse.`,
 		Args: cobra.ExactArgs(1),
 	}
 	var input backup.Input
@@ -141,9 +164,9 @@ func newBackupRestoreCommand() *cobra.Command {
 the new cluster ID into its configuration. Run it on every voter, with both
 processes stopped.
 
-BACKUP is a backup file, or the directory of "grantd backup follow". The command
-fails if a signature is not that of a present node, or if the archive has later
-entries that it cannot apply.
+BACKUP is a backup file or the directory of "grantd backup follow", here or at
+s3://BUCKET/PREFIX. The command fails if a signature is not that of a present
+node, or if the archive has later entries that it cannot apply.
 
 This is only for the loss of too many disks. A single node recovers by itself
 from an empty data directory.

@@ -11,7 +11,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"polaris.example/grantd/internal/dev/devcluster"
+	"polaris.example/grantd/internal/base/loopback"
 )
 
 // KubernetesAdminToken is the bearer token of an APIServer's admin.
@@ -31,7 +31,7 @@ type APIServer struct{ Directory, URL, CAFile, Kubeconfig string }
 // StartAPIServer runs an APIServer until the test ends. tokenLines are further lines of its --token-auth-file.
 func StartAPIServer(t testing.TB, tokenLines string, flags ...string) APIServer {
 	t.Helper()
-	port, reservation, err := devcluster.ReservePorts(3)
+	port, reservation, err := loopback.ReservePorts(3)
 	RequireNoError(t, err)
 	t.Cleanup(func() { _ = reservation.Close() })
 	s := APIServer{Directory: t.TempDir(), URL: fmt.Sprint("https://127.0.0.1:", port)}

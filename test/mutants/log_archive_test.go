@@ -30,7 +30,7 @@ var logArchiveMutants = []mutant{
 		name: "a restore drops the audit archive",
 		edits: []edit{{
 			"ops/backup/node_archives.go",
-			"if a == nil || len(directories) == 0 {",
+			"if len(sources) == 0 {",
 			"if true {",
 		}},
 		testPackage:     "ops/backup",

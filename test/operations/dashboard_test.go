@@ -15,6 +15,7 @@ import (
 	"strings"
 	"testing"
 
+	"polaris.example/grantd/internal/base/loopback"
 	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/dev/devcluster"
 	"polaris.example/grantd/test/harness"
@@ -53,7 +54,7 @@ func startPrometheus(t *testing.T, cluster *devcluster.Cluster) string {
 	} {
 		harness.RequireNoError(t, os.WriteFile(filepath.Join(directory, name), []byte(content), 0o600))
 	}
-	port, reservation, err := devcluster.ReservePorts(1)
+	port, reservation, err := loopback.ReservePorts(1)
 	harness.RequireNoError(t, err)
 	t.Cleanup(func() { _ = reservation.Close() })
 	address := fmt.Sprintf("127.0.0.1:%d", port)

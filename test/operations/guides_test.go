@@ -10,8 +10,8 @@ import (
 	"strings"
 	"testing"
 
+	"polaris.example/grantd/internal/base/loopback"
 	"polaris.example/grantd/internal/base/testutil"
-	"polaris.example/grantd/internal/dev/devcluster"
 	"polaris.example/grantd/test/harness"
 )
 
@@ -34,7 +34,7 @@ func TestGuides(t *testing.T) {
 	for _, name := range []string{"go.mod", "go.sum", "api", "client", "cmd", "internal", "localcheck", "sdk"} {
 		harness.RequireNoError(t, os.Symlink(filepath.Join(root, name), filepath.Join(directory, name)))
 	}
-	port, reservation, err := devcluster.ReservePorts(1)
+	port, reservation, err := loopback.ReservePorts(1)
 	harness.RequireNoError(t, err)
 	defer reservation.Close()
 	// With -trimpath, the build cache does not depend on the temporary directory.

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"reflect"
 
+	"polaris.example/grantd/internal/base/loopback"
 	"polaris.example/grantd/internal/config"
 	"polaris.example/grantd/internal/dev/devcluster"
 	"polaris.example/grantd/test/harness"
@@ -31,7 +32,7 @@ func (r *runbook) addSettings() {
 }
 
 func (r *runbook) reserveAddress() string {
-	port, reservation, err := devcluster.ReservePorts(3)
+	port, reservation, err := loopback.ReservePorts(3)
 	harness.RequireNoError(r, err)
 	r.Cleanup(func() { _ = reservation.Close() })
 	return fmt.Sprintf("127.0.0.1:%d", port)

@@ -12,7 +12,7 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/agent"
-	"polaris.example/grantd/internal/dev/devcluster"
+	"polaris.example/grantd/internal/base/loopback"
 	"polaris.example/grantd/test/harness"
 )
 
@@ -22,7 +22,7 @@ func BenchmarkCheckOverhead(b *testing.B) {
 	cluster := harness.GetSharedCluster(b)
 	check := &pb.CheckRequest{Subject: "user:alice", Action: "read", Resource: "reports/q1"}
 	harness.RequireCommand(b, "grant", check.Subject, check.Action, check.Resource, "--ttl", "1h", "--directory", cluster.Directory)
-	port, reservation, err := devcluster.ReservePorts(1)
+	port, reservation, err := loopback.ReservePorts(1)
 	harness.RequireNoError(b, err)
 	defer reservation.Close()
 	address := net.JoinHostPort("127.0.0.1", strconv.Itoa(port))

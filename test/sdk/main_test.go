@@ -18,7 +18,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
-	"polaris.example/grantd/internal/dev/devcluster"
+	"polaris.example/grantd/internal/base/loopback"
 	"polaris.example/grantd/test/harness"
 )
 
@@ -91,7 +91,7 @@ func (l language) installPackage(t testing.TB) string {
 type service struct{ baseURL string }
 
 func (l language) startService(t *testing.T, directory, agentAddress string) service {
-	port, reservation, err := devcluster.ReservePorts(1)
+	port, reservation, err := loopback.ReservePorts(1)
 	harness.RequireNoError(t, err)
 	t.Cleanup(func() { _ = reservation.Close() })
 	harness.StartProgram(t, "env", directory, slices.Concat(l.serviceCommand, []string{strconv.Itoa(port), agentAddress})...)

@@ -17,6 +17,7 @@ import (
 	"github.com/chromedp/cdproto/network"
 	"github.com/chromedp/chromedp"
 
+	"polaris.example/grantd/internal/base/loopback"
 	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/config"
 	"polaris.example/grantd/internal/dev/devcluster"
@@ -193,7 +194,7 @@ func readConsoleSnippet(t *testing.T, caFile string) string {
 }
 
 func reserveAddress(t *testing.T) string {
-	port, reservation, err := devcluster.ReservePorts(1)
+	port, reservation, err := loopback.ReservePorts(1)
 	harness.RequireNoError(t, err)
 	t.Cleanup(func() { _ = reservation.Close() })
 	return fmt.Sprintf("127.0.0.1:%d", port)

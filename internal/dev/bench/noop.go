@@ -17,6 +17,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/base/loopback"
 	"polaris.example/grantd/internal/config"
 	"polaris.example/grantd/internal/dev/devcluster"
 	"polaris.example/grantd/internal/model/apierror"
@@ -70,7 +71,7 @@ func startNoopTarget(ctx context.Context, directory string, nodes []devcluster.N
 	if err != nil {
 		return nil, err
 	}
-	firstPort, reservation, err := devcluster.ReservePorts(2 * len(nodes))
+	firstPort, reservation, err := loopback.ReservePorts(2 * len(nodes))
 	if err != nil {
 		return nil, err
 	}

@@ -1,15 +1,12 @@
 package backup
 
 import (
-	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 	"time"
 
 	"polaris.example/grantd/internal/config"
 	"polaris.example/grantd/internal/model"
-	"polaris.example/grantd/internal/replica/auditarchive"
+	"polaris.example/grantd/internal/ops/objectstore"
 	"polaris.example/grantd/internal/replica/logarchive"
 	"polaris.example/grantd/internal/storage"
 )
@@ -20,7 +17,7 @@ const maxBatchDuration = 5 * time.Minute
 
 // Archives names copies of the archived log.
 type Archives struct {
-	// Directories can be those of Follow, voters' data directories, or log archive directories.
+	// Directories can be those of Follow, voters' data directories, or log archive directories. They can be in a bucket.
 	Directories []string
 	// End, if set, is the last entry to apply.
 	End *logarchive.End
@@ -30,31 +27,30 @@ type Archives struct {
 
 // archiveSources are the locations of archived log entries and of audit segments.
 type archiveSources struct {
-	logs             []logarchive.Source
-	auditDirectories []string
+	logs []logarchive.Source
+	// auditParents can each be an audit archive, or have one.
+	auditParents []objectstore.Location
 }
 
 func (a Archives) listSources() (sources archiveSources, err error) {
 	for _, directory := range a.Directories {
-		if entries, err := os.ReadDir(directory); err != nil {
+		location, err := objectstore.ParseLocation(directory)
+		if err != nil {
+			return sources, err
+		}
+		if entries, err := location.ReadDir("."); err != nil {
 			return sources, fmt.Errorf("archive: %w", err)
 		} else if len(entries) == 0 {
-			return sources, fmt.Errorf("the archive directory %s is empty; its file system may not be mounted", directory)
+			return sources, fmt.Errorf("the archive directory %s is empty; its name may be wrong, or its file system not mounted", directory)
 		}
-		sources.logs = append(sources.logs, logarchive.OpenDirectory(directory))
-		if filepath.Base(directory) != auditarchive.DirectoryName {
-			directory = filepath.Join(directory, auditarchive.DirectoryName)
-		}
-		sources.addAuditDirectory(directory)
+		sources.addLog(location)
+		sources.auditParents = append(sources.auditParents, location)
 	}
 	return sources, nil
 }
 
-// addAuditDirectory ignores a path that does not exist.
-func (s *archiveSources) addAuditDirectory(path string) {
-	if _, err := os.Stat(path); !errors.Is(err, os.ErrNotExist) {
-		s.auditDirectories = append(s.auditDirectories, path)
-	}
+func (s *archiveSources) addLog(location objectstore.Location) {
+	s.logs = append(s.logs, logarchive.Source{FS: location, Name: location.String()})
 }
 
 // LogReport describes the state after the archived entries were applied. Every later write is lost.

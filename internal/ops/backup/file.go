@@ -11,6 +11,7 @@ package backup
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"errors"
@@ -21,6 +22,7 @@ import (
 
 	"polaris.example/grantd/internal/base/durable"
 	"polaris.example/grantd/internal/base/version"
+	"polaris.example/grantd/internal/ops/objectstore"
 	"polaris.example/grantd/internal/replica/logarchive"
 	"polaris.example/grantd/internal/wire"
 	"polaris.example/grantd/internal/wire/frame"
@@ -69,13 +71,15 @@ type backupFile struct {
 }
 
 // readBackupFile verifies the digest of file first, so that nothing damaged is parsed.
-func readBackupFile(file *os.File) (*backupFile, error) {
+func readBackupFile(file objectstore.File) (*backupFile, error) {
 	information, err := file.Stat()
 	if err != nil {
 		return nil, err
 	}
 	magic, trailer := make([]byte, len(signedMagic)), make([]byte, sha256.Size+ed25519.SignatureSize)
-	if _, err := file.ReadAt(magic, 0); err != nil || string(magic) != signedMagic && string(magic) != unsignedMagic {
+	if _, err := file.ReadAt(magic, 0); err != nil && !errors.Is(err, io.EOF) {
+		return nil, err
+	} else if string(magic) != signedMagic && string(magic) != unsignedMagic {
 		return nil, fmt.Errorf("it does not start with %q, so it is not a backup that this version reads", signedMagic)
 	}
 	if string(magic) == unsignedMagic {
@@ -83,13 +87,18 @@ func readBackupFile(file *os.File) (*backupFile, error) {
 	}
 	hashedSize := max(information.Size()-int64(len(trailer)), int64(len(magic)))
 	_, trailerError := file.ReadAt(trailer, hashedSize)
+	if trailerError != nil && !errors.Is(trailerError, io.EOF) {
+		return nil, trailerError
+	}
 	statedDigest, signature := trailer[:sha256.Size], trailer[sha256.Size:]
 	openContent := func() (*bufio.Reader, func() error) {
 		digest := sha256.New()
-		content := bufio.NewReaderSize(io.TeeReader(io.NewSectionReader(file, 0, hashedSize), digest), bufferSize)
+		// Sequential reads take a single request to an object store.
+		_, seekError := file.Seek(0, io.SeekStart)
+		content := bufio.NewReaderSize(io.TeeReader(io.LimitReader(file, hashedSize), digest), bufferSize)
 		return content, func() error {
 			_, err := io.Copy(io.Discard, content)
-			if err == nil && (trailerError != nil || !bytes.Equal(statedDigest, digest.Sum(nil))) {
+			if err = cmp.Or(seekError, err); err == nil && (trailerError != nil || !bytes.Equal(statedDigest, digest.Sum(nil))) {
 				err = errors.New("it is truncated or damaged: its SHA-256 digest does not match")
 			}
 			return err

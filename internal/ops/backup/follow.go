@@ -54,6 +54,8 @@ type FollowOptions struct {
 	MinLogSize int64
 	// KeptBackupCount is the number of generations that Follow keeps.
 	KeptBackupCount int
+	// Upload, if set, is an s3:// location that receives a copy of Directory.
+	Upload string
 	// Once ends Follow as soon as the directory is current, or at the first error.
 	Once   bool
 	Logger *slog.Logger
@@ -64,6 +66,11 @@ type follower struct {
 	FollowOptions
 	cluster Cluster
 	audit   *auditarchive.Mirror
+	// uploader is nil without Upload.
+	uploader *uploader
+	// adopted is the newest backup in the bucket of a directory that started without a generation, and adoptedNumber its generation.
+	adopted       *Description
+	adoptedNumber int
 
 	// mutex guards the remaining fields. It is not held while a backup is taken, so the log is copied meanwhile.
 	mutex sync.Mutex
@@ -82,21 +89,34 @@ func Follow(ctx context.Context, cluster Cluster, options FollowOptions) (err er
 		return fmt.Errorf("--backup-interval is %s and --keep-backups is %d, expected positive values",
 			options.BackupInterval, options.KeptBackupCount)
 	}
+	f := &follower{FollowOptions: options, cluster: cluster}
+	if options.Upload != "" {
+		if f.uploader, err = newUploader(options); err != nil {
+			return err
+		}
+		f.cluster = uploadReporter{cluster, f.uploader}
+	}
 	lock, err := lockDirectory(options.Directory)
 	if err != nil {
 		return err
 	}
 	defer lock.Close()
-	f := &follower{FollowOptions: options, cluster: cluster}
 	if err := f.openNewestGeneration(); err != nil {
 		return err
 	}
 	defer func() { f.current.closeLog() }()
+	if f.current == nil && f.uploader != nil {
+		if err := f.waitForBucket(ctx); err != nil || ctx.Err() != nil {
+			return err
+		}
+	}
 	if f.audit, err = auditarchive.OpenMirror(filepath.Join(f.Directory, auditarchive.DirectoryName), f.Logger); err != nil {
 		return err
 	}
 	if f.Once {
-		for _, step := range []func(context.Context) error{f.copyLog, f.renewBackup, f.copyAuditSegments} {
+		for _, step := range []func(context.Context) error{
+			f.copyLog, f.renewBackup, f.copyAuditSegments, f.uploadLog, f.uploadBackupsAndAudit, f.deleteOldGenerations,
+		} {
 			if err := step(ctx); err != nil {
 				return err
 			}
@@ -110,6 +130,15 @@ func Follow(ctx context.Context, cluster Cluster, options FollowOptions) (err er
 	})
 	group.Go(func() error {
 		return f.repeatStep(ctx, "copy the audit archive", f.copyAuditSegments, auditPollInterval, auditPollInterval)
+	})
+	group.Go(func() error {
+		return f.repeatStep(ctx, "upload the log", f.uploadLog, uploadInterval, maxUploadRetryDelay)
+	})
+	group.Go(func() error {
+		return f.repeatStep(ctx, "upload the backups and the audit archive", f.uploadBackupsAndAudit, uploadInterval, maxUploadRetryDelay)
+	})
+	group.Go(func() error {
+		return f.repeatStep(ctx, "delete old backups", f.deleteOldGenerations, uploadInterval, maxBackupRetryDelay)
 	})
 	return group.Wait()
 }
@@ -152,11 +181,11 @@ func (f *follower) repeatStep(ctx context.Context, name string, step func(contex
 
 func isPermanentError(err error) bool {
 	refusal, isRefusal := errors.AsType[*apierror.Error](err)
-	return errors.Is(err, errOtherHistory) || isRefusal && refusal.Reason == apierror.PermissionDenied
+	return errors.Is(err, errOtherHistory) || errors.Is(err, errForeignPrefix) || isRefusal && refusal.Reason == apierror.PermissionDenied
 }
 
 func (f *follower) openNewestGeneration() error {
-	numbers, err := listGenerations(f.Directory)
+	numbers, err := listGenerations(os.DirFS(f.Directory))
 	if err != nil || len(numbers) == 0 {
 		f.backupCause = "the directory has no backup"
 		return err
@@ -232,7 +261,7 @@ func (f *follower) renewBackup(ctx context.Context) error {
 		return err
 	}
 	f.Logger.Info("took a backup", "cause", cause, "cluster_id", next.Backup.ClusterID, "index", next.Backup.Index)
-	return f.deleteOldGenerations()
+	return nil
 }
 
 // publishGeneration makes next, which is at path, the current generation. A restore reads only the newest
@@ -250,19 +279,25 @@ func (f *follower) publishGeneration(ctx context.Context, next *generation, path
 			f.current.getLastPosition(),
 		)
 	}
-	numbers, err := listGenerations(f.Directory)
+	if f.current == nil && f.adopted != nil && (f.adopted.HistoryID != next.Backup.HistoryID || f.adopted.ClusterID != next.Backup.ClusterID) {
+		return fmt.Errorf("%s has another history, of cluster %q: %w", f.Upload, f.adopted.ClusterID, errForeignPrefix)
+	}
+	numbers, err := listGenerations(os.DirFS(f.Directory))
 	if err != nil {
 		return err
 	}
-	if err := os.Rename(path, getGenerationPath(f.Directory, slices.Max(append(numbers, 0))+1)); err != nil {
+	if err := os.Rename(path, getGenerationPath(f.Directory, slices.Max(append(numbers, f.adoptedNumber))+1)); err != nil {
 		return err
 	}
 	return errors.Join(durable.SyncDirectory(f.Directory), f.openNewestGeneration())
 }
 
-func (f *follower) deleteOldGenerations() error {
-	numbers, err := listGenerations(f.Directory)
+func (f *follower) deleteOldGenerations(context.Context) error {
+	numbers, err := listGenerations(os.DirFS(f.Directory))
 	for _, number := range numbers[:max(0, len(numbers)-f.KeptBackupCount)] {
+		if f.uploader != nil && !f.uploader.mayDeleteGeneration(number) {
+			break
+		}
 		err = errors.Join(err, os.RemoveAll(getGenerationPath(f.Directory, number)))
 	}
 	return err
@@ -278,8 +313,13 @@ func (f *follower) copyAuditSegments(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if len(response.Segment) == 0 {
-			return f.audit.DeleteExpiredSegments(model.TimeFromProto(response.ExpiredBefore))
+		if f.uploader != nil {
+			err = f.audit.DeleteUploadedSegments(keptAuditSegmentCount, f.uploader.hasAuditSegment)
+		} else if len(response.Segment) == 0 {
+			err = f.audit.DeleteExpiredSegments(model.TimeFromProto(response.ExpiredBefore))
+		}
+		if err != nil || len(response.Segment) == 0 {
+			return err
 		}
 		if err := f.audit.AppendSegment(response.Segment); err != nil {
 			return err

@@ -20,7 +20,7 @@ import (
 // requireCurrentCopy requires that directory has expectedGenerations, and restores to the voter's last entry.
 func (v *testVoter) requireCurrentCopy(directory string, expectedGenerations ...int) {
 	v.Helper()
-	numbers, err := listGenerations(directory)
+	numbers, err := listGenerations(os.DirFS(directory))
 	testutil.RequireNoError(v, err)
 	testutil.RequireEqual(v, "generations", fmt.Sprint(numbers), fmt.Sprint(expectedGenerations))
 	report, err := Verify(Input{BackupPath: directory}, v.getConfigPath())

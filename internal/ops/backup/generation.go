@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"time"
@@ -32,39 +33,29 @@ type generation struct {
 	backupSize, logSize int64
 }
 
-// manifest lets Follow resume without loading the backup. A restore does not read it.
+// manifest lets Follow resume without loading the backup. A restore reads it only to select a generation by time.
 type manifest struct {
 	Backup    Description `json:"backup"`
 	CreatedAt time.Time   `json:"created_at"`
 }
 
 func getGenerationPath(directory string, number int) string {
-	return filepath.Join(directory, fmt.Sprintf(generationNameFormat, number))
+	return filepath.Join(directory, getGenerationName(number))
 }
 
+func getGenerationName(number int) string { return fmt.Sprintf(generationNameFormat, number) }
+
 // listGenerations returns the numbers of the generations in directory, in ascending order.
-func listGenerations(directory string) (numbers []int, err error) {
-	entries, err := os.ReadDir(directory)
+func listGenerations(directory fs.FS) (numbers []int, err error) {
+	entries, err := fs.ReadDir(directory, ".")
 	for _, entry := range entries {
 		var number int
 		_, err := fmt.Sscanf(entry.Name(), generationNameFormat, &number)
-		if err == nil && entry.Name() == fmt.Sprintf(generationNameFormat, number) {
+		if err == nil && entry.Name() == getGenerationName(number) {
 			numbers = append(numbers, number)
 		}
 	}
 	return numbers, err
-}
-
-func findNewestGeneration(directory string) (path string, err error) {
-	numbers, err := listGenerations(directory)
-	if err != nil {
-		return "", err
-	}
-	if len(numbers) == 0 {
-		return "", fmt.Errorf(`directory %s has no complete generation; expected a backup file, or the directory of "grantd backup follow"`,
-			directory)
-	}
-	return getGenerationPath(directory, numbers[len(numbers)-1]), nil
 }
 
 // createGeneration replaces the directory at path with one that has a new backup of cluster.
@@ -89,12 +80,17 @@ func createGeneration(ctx context.Context, cluster Cluster, path string) (*gener
 	return openGeneration(path)
 }
 
-func openGeneration(path string) (*generation, error) {
-	g := &generation{}
-	encoded, err := os.ReadFile(filepath.Join(path, manifestName))
+func readManifest(generation fs.FS) (stored manifest, err error) {
+	encoded, err := fs.ReadFile(generation, manifestName)
 	if err == nil {
-		err = json.Unmarshal(encoded, &g.manifest)
+		err = json.Unmarshal(encoded, &stored)
 	}
+	return stored, err
+}
+
+func openGeneration(path string) (*generation, error) {
+	stored, err := readManifest(os.DirFS(path))
+	g := &generation{manifest: stored}
 	if err == nil {
 		g.log, err = logarchive.OpenWriter(path)
 	}

@@ -4,11 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 	"time"
 
-	"polaris.example/grantd/internal/replica/auditarchive"
-	"polaris.example/grantd/internal/replica/logarchive"
+	"polaris.example/grantd/internal/ops/objectstore"
 	"polaris.example/grantd/internal/state"
 	"polaris.example/grantd/internal/storage"
 	"polaris.example/grantd/internal/storage/pebblekv"
@@ -17,6 +15,7 @@ import (
 // Input names a backup and the archives that continue it.
 type Input struct {
 	// BackupPath is a backup file, or a directory of Follow, which stands for its newest backup and the archives after it.
+	// If Archives.End has a time, it stands for the newest backup up to that time. It can be in a bucket.
 	BackupPath string
 	Archives
 	// AllowUnsigned accepts a backup without a signature.
@@ -97,14 +96,9 @@ func (l *loader) loadInput(input Input) (report VerifyReport, err error) {
 	if err != nil {
 		return report, err
 	}
-	backupPath := input.BackupPath
-	if information, err := os.Stat(backupPath); err == nil && information.IsDir() {
-		generationPath, err := findNewestGeneration(backupPath)
-		if err != nil {
-			return report, err
-		}
-		sources.addAuditDirectory(filepath.Join(backupPath, auditarchive.DirectoryName))
-		sources.logs, backupPath = append(sources.logs, logarchive.OpenDirectory(generationPath)), filepath.Join(generationPath, backupName)
+	backupPath, err := sources.selectBackup(input)
+	if err != nil {
+		return report, err
 	}
 	hasLogTail, err := l.loadBackup(backupPath, &report.Description)
 	if err != nil {
@@ -114,7 +108,7 @@ func (l *loader) loadInput(input Input) (report VerifyReport, err error) {
 	if err != nil {
 		return report, err
 	}
-	if err := l.output.importAuditSegments(sources.auditDirectories, l.disk); err != nil {
+	if err := l.output.importAuditSegments(sources.auditParents, l.disk); err != nil {
 		return report, err
 	}
 	// An offline backup's log tail can have acknowledged entries, so it is dropped only if the archive replaces or extends it.
@@ -137,13 +131,13 @@ func (l *loader) loadInput(input Input) (report VerifyReport, err error) {
 }
 
 // loadBackup installs the backup's image, and stores its log tail without applying it. It fills in the header's part of description.
-func (l *loader) loadBackup(path string, description *Description) (hasLogTail bool, err error) {
-	file, err := os.Open(path)
+func (l *loader) loadBackup(location objectstore.Location, description *Description) (hasLogTail bool, err error) {
+	file, err := location.Open(".")
 	if err != nil {
 		return false, err
 	}
 	defer file.Close()
-	backup, err := readBackupFile(file)
+	backup, err := readBackupFile(file.(objectstore.File))
 	if err != nil {
 		return false, err
 	}

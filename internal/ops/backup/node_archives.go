@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 
 	"polaris.example/grantd/internal/config"
+	"polaris.example/grantd/internal/ops/objectstore"
 	"polaris.example/grantd/internal/replica/auditarchive"
 	"polaris.example/grantd/internal/replica/logarchive"
 	"polaris.example/grantd/internal/state"
@@ -44,11 +45,22 @@ func (a *nodeArchives) getDiskOptions(clusterID string) storage.Options {
 }
 
 // importAuditSegments takes the segments up to the disk's state. Applying the log produces the later records again.
-func (a *nodeArchives) importAuditSegments(directories []string, disk *storage.Disk) error {
-	if a == nil || len(directories) == 0 {
+func (a *nodeArchives) importAuditSegments(parents []objectstore.Location, disk *storage.Disk) error {
+	if a == nil {
 		return nil
 	}
-	return a.audit.ImportSegments(directories, disk.GetMachine().GetSummary().GetAuditHead().LastSequence)
+	var sources []*auditarchive.Copy
+	for _, parent := range parents {
+		if source, err := openAuditCopy(parent); err == nil {
+			sources = append(sources, source)
+		} else if !errors.Is(err, errNoAuditArchive) {
+			return err
+		}
+	}
+	if len(sources) == 0 {
+		return nil
+	}
+	return a.audit.ImportSegments(sources, disk.GetMachine().GetSummary().GetAuditHead().LastSequence)
 }
 
 // archiveSpan archives the entries that disk has just applied, and the audit records that are due.

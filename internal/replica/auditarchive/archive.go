@@ -11,8 +11,10 @@ import (
 	"cmp"
 	"context"
 	"io"
+	"io/fs"
 	"log/slog"
 	"math"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -84,6 +86,8 @@ func findPosition(segments []*segment, sequence uint64) int {
 // Archive implements auditlog.Archive. It is safe for concurrent use.
 type Archive struct {
 	options Options
+	// files reads options.Directory. Its files implement io.ReaderAt.
+	files   fs.FS
 	catalog atomic.Pointer[catalog]
 
 	// An export reads one segment in many pages, so the last one stays decoded until it is collected.
@@ -96,7 +100,7 @@ type Archive struct {
 // New returns an Archive that has no segments until Run has listed them.
 func New(options Options) *Archive {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
-	a := &Archive{options: options}
+	a := &Archive{options: options, files: os.DirFS(options.Directory)}
 	a.catalog.Store(&catalog{isVoter: true})
 	a.maintainer = maintainer{Archive: a, segmentBytes: segmentBytes, readClock: time.Now, attemptsByLast: map[uint64]fetchAttempt{}}
 	a.maintainer.readDiskCapacity = resources.ReadDiskCapacity

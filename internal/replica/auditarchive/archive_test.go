@@ -158,7 +158,7 @@ func TestSegmentsOfAnAbandonedHistoryAreRejected(t *testing.T) {
 		f.a.runUntilIdle()
 		f.a.expectHistory("abandoned", 0, "")
 		f.a.expectCompleteExport()
-		rejected, _ := filepath.Glob(filepath.Join(directory, rejectedDirectory, "*"))
+		rejected, _ := filepath.Glob(filepath.Join(directory, RejectedDirectoryName, "*"))
 		testutil.RequireEqual(t, "the abandoned segments are kept", len(rejected) > 0, true)
 	}
 }

@@ -2,14 +2,18 @@ package auditarchive
 
 import (
 	"bytes"
-	"cmp"
+	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"weak"
+
+	"golang.org/x/sync/errgroup"
 
 	"polaris.example/grantd/internal/base/durable"
 	"polaris.example/grantd/internal/state/audit"
@@ -18,15 +22,26 @@ import (
 
 const (
 	segmentSuffix = ".segment"
-	// rejectedDirectory receives damaged segments, and those of a history that the cluster has abandoned.
-	rejectedDirectory = "rejected"
-	causeAbandoned    = "it has records that the cluster lost in a recovery or a restore"
+	// RejectedDirectoryName receives damaged segments, and those of a history that the cluster has abandoned.
+	RejectedDirectoryName = "rejected"
+	causeAbandoned        = "it has records that the cluster lost in a recovery or a restore"
 	// filterCostBytes is what a lookup in a filter counts toward the size of a page.
 	filterCostBytes = 4 << 10
+	// headerReadBytes exceeds the frame of the largest header.
+	headerReadBytes = 2 << 10
+	// parallelHeaderCount hides the latency of a disk or an object store.
+	parallelHeaderCount = 16
 )
 
+// IsSegmentName reports whether name is that of a segment's file.
+func IsSegmentName(name string) bool { return strings.HasSuffix(name, segmentSuffix) }
+
+func getFileName(header *wire.SegmentHeader) string {
+	return fmt.Sprintf("%020d%s", header.FirstSequence, segmentSuffix)
+}
+
 func (a *Archive) getPath(header *wire.SegmentHeader) string {
-	return filepath.Join(a.options.Directory, fmt.Sprintf("%020d%s", header.FirstSequence, segmentSuffix))
+	return filepath.Join(a.options.Directory, getFileName(header))
 }
 
 // listSegments creates the directory if it is absent, reads the header of every file, and rejects the invalid files.
@@ -39,34 +54,55 @@ func (a *Archive) listSegments() ([]*segment, error) {
 
 // readHeaders returns the valid segments in ascending order, and calls reject for each other file.
 func (a *Archive) readHeaders(reject func(path, cause string) error) (segments []*segment, err error) {
-	entries, err := os.ReadDir(a.options.Directory)
+	entries, err := fs.ReadDir(a.files, ".")
 	if err != nil {
 		return nil, err
 	}
-	for _, entry := range entries {
-		if !strings.HasSuffix(entry.Name(), segmentSuffix) {
-			continue
-		}
-		path := filepath.Join(a.options.Directory, entry.Name())
-		file, err := os.Open(path)
-		if err != nil {
-			return nil, err
-		}
-		header, headerError := audit.ReadSegmentHeader(file)
-		information, err := file.Stat()
-		if err = cmp.Or(err, file.Close()); err != nil {
-			return nil, err
-		}
-		if headerError == nil && (path != a.getPath(header) || header.FirstSequence <= getSealedSequence(segments)) {
+	entries = slices.DeleteFunc(entries, func(entry fs.DirEntry) bool { return !IsSegmentName(entry.Name()) })
+	listed, headerErrors := make([]segment, len(entries)), make([]error, len(entries))
+	group, ctx := errgroup.WithContext(context.Background())
+	group.SetLimit(parallelHeaderCount)
+	for index := 0; index < len(entries) && ctx.Err() == nil; index++ {
+		group.Go(func() error {
+			start, sizeBytes, err := a.readFileStart(entries[index])
+			listed[index].SegmentHeader, headerErrors[index] = audit.ReadSegmentHeader(bytes.NewReader(start))
+			listed[index].sizeBytes = sizeBytes
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	for index, entry := range entries {
+		header, headerError := listed[index].SegmentHeader, headerErrors[index]
+		if headerError == nil && (entry.Name() != getFileName(header) || header.FirstSequence <= getSealedSequence(segments)) {
 			headerError = fmt.Errorf("records %d to %d do not match its name, or overlap another segment", header.FirstSequence, header.LastSequence)
 		}
 		if headerError == nil {
-			segments = append(segments, &segment{SegmentHeader: header, sizeBytes: uint64(information.Size())})
-		} else if err := reject(path, headerError.Error()); err != nil {
+			segments = append(segments, &listed[index])
+		} else if err := reject(a.options.Directory+"/"+entry.Name(), headerError.Error()); err != nil {
 			return nil, err
 		}
 	}
 	return segments, nil
+}
+
+// readFileStart reads the part of a file that contains its header, with a single request to an object store.
+func (a *Archive) readFileStart(entry fs.DirEntry) (start []byte, sizeBytes uint64, err error) {
+	information, err := entry.Info()
+	if err != nil {
+		return nil, 0, err
+	}
+	file, err := a.files.Open(entry.Name())
+	if err != nil {
+		return nil, 0, err
+	}
+	defer file.Close()
+	start = make([]byte, min(information.Size(), headerReadBytes))
+	if _, err = io.ReadFull(io.NewSectionReader(file.(io.ReaderAt), 0, int64(len(start))), start); err != nil {
+		err = fmt.Errorf("read %s/%s: %w", a.options.Directory, entry.Name(), err)
+	}
+	return start, uint64(information.Size()), err
 }
 
 // writeSegment returns once the file is durable.
@@ -81,7 +117,7 @@ func (a *Archive) writeSegment(encoded []byte) (*segment, error) {
 
 // rejectFile moves a file out of the archive. It may be the only evidence of some writes, so only an operator deletes it.
 func (a *Archive) rejectFile(path, cause string) error {
-	directory := filepath.Join(a.options.Directory, rejectedDirectory)
+	directory := filepath.Join(a.options.Directory, RejectedDirectoryName)
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return err
 	}
@@ -98,8 +134,8 @@ func ignoreAbsence(err error) error {
 }
 
 // readSegment calls read with the file of header. If the file is absent or read fails, the segment will be fetched again.
-func (a *Archive) readSegment(header *wire.SegmentHeader, read func(*os.File) error) error {
-	file, err := os.Open(a.getPath(header))
+func (a *Archive) readSegment(header *wire.SegmentHeader, read func(fs.File) error) error {
+	file, err := a.files.Open(getFileName(header))
 	if err == nil {
 		defer file.Close()
 		err = read(file)
@@ -121,8 +157,8 @@ func (a *Archive) SearchSegment(
 	keys audit.SearchKeys,
 	text []byte,
 ) (records []*wire.SegmentRecord, costBytes int, err error) {
-	err = a.readSegment(header, func(file *os.File) error {
-		if mayMatch, err := keys.MayMatch(file, header); !mayMatch {
+	err = a.readSegment(header, func(file fs.File) error {
+		if mayMatch, err := keys.MayMatch(file.(io.ReaderAt), header); !mayMatch {
 			return err
 		}
 		encoded, err := readFile(file)
@@ -134,7 +170,7 @@ func (a *Archive) SearchSegment(
 	return records, costBytes + filterCostBytes, err
 }
 
-func readFile(file *os.File) ([]byte, error) {
+func readFile(file fs.File) ([]byte, error) {
 	var buffer bytes.Buffer
 	_, err := buffer.ReadFrom(file)
 	return buffer.Bytes(), err
@@ -149,7 +185,7 @@ type decodedSegment struct {
 // decodeSegment reads a file and verifies its hash chain.
 func (a *Archive) decodeSegment(header *wire.SegmentHeader) (*decodedSegment, error) {
 	decoded := &decodedSegment{header: header}
-	return decoded, a.readSegment(header, func(file *os.File) (err error) {
+	return decoded, a.readSegment(header, func(file fs.File) (err error) {
 		if decoded.encoded, err = readFile(file); err == nil {
 			decoded.records, err = audit.DecodeSegment(decoded.encoded)
 		}

@@ -103,10 +103,28 @@ func (m *Mirror) AppendSegment(encoded []byte) error {
 // segment with an expired record, which shows a restored voter that the records before it are not missing.
 func (m *Mirror) DeleteExpiredSegments(expiryTime model.Time) error {
 	for len(m.segments) > 1 && model.Time(max(m.segments[0].MaxFloorUnixNanos, m.segments[1].MinFloorUnixNanos)) < expiryTime {
-		if err := ignoreAbsence(os.Remove(m.archive.getPath(m.segments[0].SegmentHeader))); err != nil {
+		if err := m.deleteOldestSegment(); err != nil {
 			return err
 		}
-		m.segments = m.segments[1:]
 	}
 	return nil
+}
+
+// DeleteUploadedSegments deletes the oldest segments while isUploaded accepts their file names.
+// It keeps the newest keptCount, which is positive.
+func (m *Mirror) DeleteUploadedSegments(keptCount int, isUploaded func(name string) bool) error {
+	for len(m.segments) > keptCount && isUploaded(getFileName(m.segments[0].SegmentHeader)) {
+		if err := m.deleteOldestSegment(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (m *Mirror) deleteOldestSegment() error {
+	err := ignoreAbsence(os.Remove(m.archive.getPath(m.segments[0].SegmentHeader)))
+	if err == nil {
+		m.segments = m.segments[1:]
+	}
+	return err
 }

@@ -2,68 +2,61 @@ package auditarchive
 
 import (
 	"cmp"
-	"fmt"
+	"io"
 	"os"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"polaris.example/grantd/internal/base/durable"
 	"polaris.example/grantd/internal/state/queries"
+	"polaris.example/grantd/internal/wire"
 )
 
 // The methods in this file replace Run while a restore builds a data directory.
 
-// ImportSegments links or copies into the archive the segments of sourceDirectories that start at or before lastSequence.
+// ImportSegments links or copies into the archive the segments of sources that start at or before lastSequence.
 // Each voter chooses its own segment boundaries, so it prefers the source with the most records, and skips overlapping segments.
-func (a *Archive) ImportSegments(sourceDirectories []string, lastSequence uint64) error {
-	type source struct {
-		*Archive
-		segments    []*segment
-		recordCount uint64
-	}
+func (a *Archive) ImportSegments(sources []*Copy, lastSequence uint64) error {
 	present, err := a.listSegments()
 	if err != nil {
 		return err
 	}
-	sources := make([]source, len(sourceDirectories))
-	for index, directory := range sourceDirectories {
-		s := &sources[index]
-		s.Archive = New(Options{Directory: directory})
-		s.segments, err = s.readHeaders(func(path, cause string) error {
-			return fmt.Errorf("audit segment %s is damaged: %s; move it away to continue without its records", path, cause)
-		})
-		if err != nil {
-			return err
-		}
-		for _, counted := range s.segments {
-			s.recordCount += counted.LastSequence - counted.FirstSequence + 1
-		}
-	}
-	slices.SortStableFunc(sources, func(x, y source) int { return cmp.Compare(y.recordCount, x.recordCount) })
-	for _, s := range sources {
-		for _, added := range s.segments {
+	byRecordCount := func(x, y *Copy) int { return cmp.Compare(y.countRecords(), x.countRecords()) }
+	var group errgroup.Group
+	group.SetLimit(parallelHeaderCount)
+	for _, source := range slices.SortedStableFunc(slices.Values(sources), byRecordCount) {
+		for _, added := range source.segments {
 			position := findPosition(present, added.FirstSequence)
 			if added.FirstSequence > lastSequence || position < len(present) && present[position].FirstSequence <= added.LastSequence {
 				continue
 			}
-			if err := linkOrCopyFile(s.getPath(added.SegmentHeader), a.getPath(added.SegmentHeader)); err != nil {
-				return err
-			}
+			group.Go(func() error { return source.linkOrCopySegment(added.SegmentHeader, a.getPath(added.SegmentHeader)) })
 			present = slices.Insert(present, position, added)
 		}
 	}
-	return durable.SyncDirectory(a.options.Directory)
+	return cmp.Or(group.Wait(), durable.SyncDirectory(a.options.Directory))
 }
 
-func linkOrCopyFile(sourcePath, targetPath string) error {
-	if os.Link(sourcePath, targetPath) == nil {
+func (c *Copy) linkOrCopySegment(header *wire.SegmentHeader, targetPath string) error {
+	if os.Link(c.archive.getPath(header), targetPath) == nil {
 		return nil
 	}
-	source, err := os.Open(sourcePath)
+	source, err := c.archive.files.Open(getFileName(header))
 	if err != nil {
 		return err
 	}
 	defer source.Close()
-	return durable.WriteFile(targetPath, source)
+	// durable.WriteFile has one temporary name in a directory, so concurrent copies cannot use it.
+	target, err := os.OpenFile(targetPath+".copy", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(target, source)
+	if err = cmp.Or(err, target.Sync(), target.Close()); err != nil {
+		return err
+	}
+	return os.Rename(target.Name(), targetPath)
 }
 
 // SealDueRecords seals every segment that is due in the state of reader. It deletes no segment by age or size.

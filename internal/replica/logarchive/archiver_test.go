@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -93,6 +94,7 @@ func TestArchiverWritesOnlyReleasedEntries(t *testing.T) {
 func TestArchiverStopsAlthoughItsFileSystemHangs(t *testing.T) {
 	testutil.RunInBubble(t, func(t *testing.T) {
 		f, start := newArchiverFixture(t), time.Now()
+		t.Cleanup(synctest.Wait) // The archiver continues when the test ends, and must finish before its directory is deleted.
 		archiver := NewArchiver(f.options, f.disk, f.getReleasedIndex)
 		archiver.readDiskCapacity = func(string) (resources.Capacity, error) {
 			<-t.Context().Done()

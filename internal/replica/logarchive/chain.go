@@ -22,6 +22,8 @@ type End struct {
 	Index uint64
 	// HashPrefix is in hexadecimal. It is needed only if two histories have an entry at Index.
 	HashPrefix string
+	// Time, if set, replaces the other fields. It selects the entry before the first one that raised the time floor above it.
+	Time model.Time
 }
 
 // ParseEnd parses "INDEX" or "INDEX:HASH_PREFIX", which is the form of storage.Position in messages.
@@ -31,7 +33,7 @@ func ParseEnd(text string) (*End, error) {
 	if err != nil || strings.Trim(hashPrefix, "0123456789abcdef") != "" {
 		return nil, fmt.Errorf("the log's end is %q, expected INDEX or INDEX:HASH, such as 42:9f86d081", text)
 	}
-	return &End{index, hashPrefix}, nil
+	return &End{Index: index, HashPrefix: hashPrefix}, nil
 }
 
 func (e *End) matchesPosition(p storage.Position) bool {
@@ -71,7 +73,9 @@ func FindChain(sources []Source, query Query) (*Chain, error) {
 		filesBySource[index] = s.addFiles(files)
 	}
 	selectChain := s.selectOnlyChain
-	if query.End != nil {
+	if query.End != nil && query.End.Time != 0 {
+		selectChain = s.selectChainByTime
+	} else if query.End != nil {
 		selectChain = s.selectChainByEnd
 	}
 	chain, err := selectChain()

@@ -8,8 +8,8 @@ import (
 	"io/fs"
 	"iter"
 	"os"
-	"path"
 	"runtime"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -17,6 +17,9 @@ import (
 	"polaris.example/grantd/internal/storage"
 	"polaris.example/grantd/internal/wire"
 )
+
+// minParallelFileCount hides the latency of an object store on a machine with few processors.
+const minParallelFileCount = 8
 
 // Source is a tree that has archive files at any depth. Files are only listed and read sequentially, as an object store allows.
 type Source struct {
@@ -48,7 +51,7 @@ type file struct {
 	damage error
 }
 
-func (f *file) String() string { return path.Join(f.source.Name, f.path) }
+func (f *file) String() string { return strings.TrimSuffix(f.source.Name, "/") + "/" + f.path }
 
 func (f *file) getFloor() model.Time { return model.Time(f.lastHeader.GetFloorUnixNanos()) }
 
@@ -119,7 +122,7 @@ func scanSource(source Source, isTrusted TrustFunc) ([]*file, error) {
 			return err
 		case entry.Name() == "lost+found":
 			return fs.SkipDir // Only root can read this directory of a mount point.
-		case !entry.IsDir() && path.Ext(name) == fileSuffix:
+		case !entry.IsDir() && IsFileName(name):
 			paths = append(paths, name)
 		}
 		return nil
@@ -129,7 +132,7 @@ func scanSource(source Source, isTrusted TrustFunc) ([]*file, error) {
 	}
 	files := make([]*file, len(paths))
 	var group errgroup.Group
-	group.SetLimit(runtime.GOMAXPROCS(0))
+	group.SetLimit(max(runtime.GOMAXPROCS(0), minParallelFileCount))
 	for index, name := range paths {
 		group.Go(func() error {
 			files[index] = scanFile(source, name, isTrusted)

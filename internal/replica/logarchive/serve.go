@@ -24,7 +24,7 @@ func (a *Archiver) ReadLogSegment(request *pb.ReadLogSegmentRequest) *pb.ReadLog
 		if span = a.readArchivedSpan(span.Previous); len(span.Entries) == 0 {
 			response.Continuity = pb.ReadLogSegmentResponse_ABSENT
 		}
-	default:
+	case !request.GetUploadIsFailing():
 		a.copiedIndex.Store(span.Previous.Index)
 	}
 	summary := a.disk.GetMachine().GetSummary()

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"polaris.example/grantd/internal/base/durable"
@@ -14,13 +15,28 @@ import (
 )
 
 const (
-	fileSuffix = ".entries"
+	fileSuffix    = ".entries"
+	partSeparator = ".part-"
 	// A file's name has its sequence number within its directory, and the index of its first entry.
 	fileNameFormat = "%010d-%020d" + fileSuffix
 	// A Writer closes a file at this size or age. Retention deletes whole files.
 	maxFileSize = 8 << 20
 	maxFileAge  = time.Hour
 )
+
+// GetPartName returns a name for the whole segments of the file name that start at offset. FindChain reads such a part as a file.
+func GetPartName(name string, offset int64) string {
+	return fmt.Sprintf("%s%s%010d%s", strings.TrimSuffix(name, fileSuffix), partSeparator, offset, fileSuffix)
+}
+
+// ParsePartName returns the name of the whole file if name is a result of GetPartName.
+func ParsePartName(name string) (wholeName string, isPart bool) {
+	stem, _, isPart := strings.Cut(name, partSeparator)
+	return stem + fileSuffix, isPart
+}
+
+// IsFileName reports whether name is that of an archive file.
+func IsFileName(name string) bool { return strings.HasSuffix(name, fileSuffix) }
 
 // storedFile is a file in a directory that a Writer fills.
 type storedFile struct {
@@ -34,7 +50,7 @@ func listStoredFiles(directory string) (files []storedFile, err error) {
 	for _, entry := range entries {
 		file := storedFile{DirEntry: entry}
 		_, err := fmt.Sscanf(entry.Name(), fileNameFormat, &file.sequence, &file.firstIndex)
-		if err == nil && filepath.Ext(entry.Name()) == fileSuffix {
+		if err == nil && IsFileName(entry.Name()) {
 			files = append(files, file)
 		}
 	}

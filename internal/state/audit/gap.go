@@ -12,6 +12,7 @@ var explanationsByCause = map[pb.AuditGap_Cause]string{
 	pb.AuditGap_OVER_BUDGET:         "were dropped to keep this voter's audit archive within its disk budget",
 	pb.AuditGap_FETCHING:            "are not on this voter yet; try again later, or at another voter",
 	pb.AuditGap_LOST:                "are on no voter's disk",
+	pb.AuditGap_NOT_COPIED:          "are not in this copy of the archive",
 	pb.AuditGap_CHECK_REPLICA:       "are kept only by voters, and this is a check replica",
 	pb.AuditGap_CASCADE_UNKNOWN:     "do not list all grants that their revocations ended by cascade",
 	pb.AuditGap_MEMBERSHIPS_UNKNOWN: "are unavailable, so a membership that began in them and has since expired is unknown",

@@ -67,14 +67,19 @@ func hideRemovalReason(match *pb.AuditMatch) *pb.AuditMatch {
 	return match
 }
 
-func newAuditQuery(policy *access.Policy, caller *wire.Caller, request *pb.QueryAuditRequest) (auditlog.Query, *apierror.Error) {
+// parseAuditQuery validates request, and authorizes nothing.
+func parseAuditQuery(request *pb.QueryAuditRequest) (auditlog.Query, *apierror.Error) {
 	pageSize, failure := resolvePageSize(request.GetPageSize())
 	failure = cmp.Or(failure, validateFilters(request.GetSubject(), request.GetResource()),
 		validation.ValidateTimestamp("start_time", request.GetStartTime()), validation.ValidateTimestamp("end_time", request.GetEndTime()))
 	if request.GetGroup() != "" {
 		failure = cmp.Or(failure, validation.ValidateStoredName(validation.GroupField, request.GetGroup()))
 	}
-	query := auditlog.Query{Request: request, Subject: request.GetSubject(), PageSize: pageSize}
+	return auditlog.Query{Request: request, Subject: request.GetSubject(), PageSize: pageSize}, failure
+}
+
+func newAuditQuery(policy *access.Policy, caller *wire.Caller, request *pb.QueryAuditRequest) (auditlog.Query, *apierror.Error) {
+	query, failure := parseAuditQuery(request)
 	query.IsRestricted = !policy.IsAuthorized(caller, access.ReadAnyAuditEvents, access.Cluster)
 	if query.IsRestricted {
 		// After a restore has lowered the floor, a former user's record can have a later time than the reuse.
