@@ -18,6 +18,7 @@ package client
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -73,11 +74,11 @@ func New(config Config) (*Client, error) {
 	c.startCertificatePolling(servers)
 	c.router.needsStandbys.Store(!config.DisableRemoteStandby)
 	c.router.setEndpoints(config.Endpoints)
-	if !config.Plaintext {
-		c.goroutines.Go(func() { c.pollRetirements(retirements) })
-	}
+	poller := &retirementPoller{client: c, set: retirements, nextIndex: rand.Uint()}
 	if !config.DisableDiscovery {
-		c.goroutines.Go(c.runDiscovery)
+		c.goroutines.Go((&discovery{client: c, retirements: poller}).runDiscovery)
+	} else if !config.Plaintext {
+		c.goroutines.Go(poller.pollWithoutDiscovery)
 	}
 	return c, nil
 }

@@ -49,6 +49,8 @@ type replica struct {
 	stream atomic.Pointer[checkStream]
 	// connection is set before stream, and stays nil if dial failed. runStreams replaces it.
 	connection atomic.Pointer[callConnection]
+	// discoveryDigest is that of the latest heartbeat that the replica answered as ready. It is empty if that had none.
+	discoveryDigest atomic.Pointer[[]byte]
 
 	writeGroups *coalesce.Queue[groupedWrite]
 }
@@ -139,6 +141,9 @@ func (r *replica) runStreams() {
 		if wait.Sleep(r.lifetime, delay) != nil {
 			return
 		}
+		if delay >= maxReconnectDelay/2 {
+			r.waitWhileSpare()
+		}
 		delay = reconnectBackoff.getNextDelay(minReconnectDelay, maxReconnectDelay)
 		// gRPC redials in this state with its own backoff, and leaves it on success.
 		if connection := r.connection.Load(); connection.GetState() == connectivity.TransientFailure &&
@@ -154,9 +159,7 @@ func (r *replica) runStreams() {
 func (r *replica) waitForFirstRedial() {
 	for stepCount := rand.N(maxReconnectDelay / redialStep); stepCount > 0; stepCount-- {
 		now := readClock()
-		other := r.client.router.selectReplica(now, nil)
-		hasOther := other.isMeasured() && !other.isRefusing() && other.getStall(now) < failedStallDuration
-		if !hasOther || wait.Sleep(r.lifetime, redialStep) != nil {
+		if !r.client.router.selectReplica(now, nil).isWorking(now) || wait.Sleep(r.lifetime, redialStep) != nil {
 			return
 		}
 	}

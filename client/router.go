@@ -146,10 +146,11 @@ func (r *router) connectReplicas() {
 	replicas := *r.replicas.Load()
 	// A replica of an unknown site counts as a site of its own.
 	getGroup := func(member *replica) string { return cmp.Or(member.site, member.address) }
-	isConnected := make(map[string]bool)
+	isConnected, dialedCounts, areSpare := make(map[string]bool), make(map[string]int), r.hasWorkingLocalReplica(readClock())
 	for _, member := range replicas {
-		if member.isDialed() && !member.isRefusing() {
-			isConnected[getGroup(member)] = true
+		if group := getGroup(member); member.isDialed() {
+			dialedCounts[group]++
+			isConnected[group] = isConnected[group] || !member.isRefusing() || areSpare && dialedCounts[group] >= maxSpareCount
 		}
 	}
 	for _, i := range rand.Perm(len(replicas)) {

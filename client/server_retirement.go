@@ -6,7 +6,6 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"sync"
 
@@ -68,23 +67,30 @@ func isRetiredBy(leaf *x509.Certificate, keyFingerprint []byte, retirement *pb.S
 		signature.Verify(publicKey, trust.FormatRetirementStatement(retirement), retirement.GetSignature())
 }
 
-// pollRetirements asks the replicas in turn for their retirements, until the client closes.
-func (c *Client) pollRetirements(retirements *retirementSet) {
-	// One of two servers that answer can be the replaced machine.
-	requiredCount := 2
-	if c.config.DisableDiscovery {
-		// Such a client is often short-lived or one of many in a load generator, so it makes fewer calls, and none at its start.
-		requiredCount = 1
-		_ = wait.Sleep(c.lifetime, addJitter(discoveryInterval))
-	}
-	for next := rand.Uint(); c.lifetime.Err() == nil; _ = wait.Sleep(c.lifetime, addJitter(discoveryInterval)) {
-		replicas, answerCount := *c.router.replicas.Load(), 0
-		for askedCount := 0; askedCount < len(replicas) && answerCount < requiredCount; askedCount++ {
-			next++
-			if replicas[next%uint(len(replicas))].fetchRetirements(retirements) == nil {
-				answerCount++
-			}
+// retirementPoller asks the replicas in turn for their retirements.
+type retirementPoller struct {
+	client *Client
+	set    *retirementSet
+	// nextIndex is taken modulo the number of replicas.
+	nextIndex uint
+}
+
+// pollReplicas returns once requiredCount replicas have answered, or each has been asked.
+func (p *retirementPoller) pollReplicas(requiredCount int) {
+	replicas, answerCount := *p.client.router.replicas.Load(), 0
+	for askedCount := 0; askedCount < len(replicas) && answerCount < requiredCount; askedCount++ {
+		p.nextIndex++
+		if replicas[p.nextIndex%uint(len(replicas))].fetchRetirements(p.set) == nil {
+			answerCount++
 		}
+	}
+}
+
+// pollWithoutDiscovery runs until the client closes. Such a client is often short-lived or one
+// of many in a load generator, so it asks one replica at a time, and none at its start.
+func (p *retirementPoller) pollWithoutDiscovery() {
+	for wait.Sleep(p.client.lifetime, addJitter(discoveryInterval)) == nil {
+		p.pollReplicas(1)
 	}
 }
 

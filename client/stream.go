@@ -100,6 +100,8 @@ type checkStream struct {
 	watchdogDeadline                   time.Duration
 	// isolatedLatency is that of the latest result if no other arrived while its check waited, and otherwise 0.
 	isolatedLatency time.Duration
+	// refusedHeartbeatCount counts the latest consecutive answers that were refusals.
+	refusedHeartbeatCount int
 	// probedAt is when the latest answered heartbeat was sent.
 	probedAt time.Duration
 	// needsCallerClock is true once the replica has said that it may freeze.

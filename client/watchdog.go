@@ -17,16 +17,17 @@ import (
 
 const (
 	heartbeatInterval = 2 * time.Second
-	// probeInterval is the heartbeat interval while the replica refuses checks, and
-	// until initialHeartbeatCount answers have measured the round trip.
+	// probeInterval is the heartbeat interval until initialHeartbeatCount answers have measured the round trip, and
+	// while the replica refuses checks. It then doubles up to heartbeatInterval, if the client's own site can answer.
 	probeInterval         = 250 * time.Millisecond
 	initialHeartbeatCount = 3
 	// minRepeatedProbeInterval separates the heartbeats for a check that waits at a replica which has read it.
 	minRepeatedProbeInterval = 50 * time.Millisecond
-	// activeDuration is how long after its last result a stream uses activeInterval. With a replica that may freeze
-	// it uses probeInterval, because that one answers under its lease only if the stream had a recent message.
+	// For activeDuration after its last result, a stream uses probeInterval with a replica that needs the caller's
+	// clock, because that one answers under its lease only if the stream had a recent message.
 	activeDuration = time.Minute
-	activeInterval = 500 * time.Millisecond
+	// recoveryInterval measures a replica that has become too slow to get checks.
+	recoveryInterval = 500 * time.Millisecond
 	// standbyInterval keeps such a replica able to take over the checks of the other streams under its lease.
 	standbyInterval = 400 * time.Millisecond
 	// streamResetDelay is how long past CheckTimeout a message may stay unanswered before it is
@@ -39,18 +40,34 @@ func (s *checkStream) getOverdueDelay() time.Duration {
 }
 
 func (s *checkStream) getNextHeartbeatTime() time.Duration {
+	return s.lastSentAt + s.getHeartbeatInterval()
+}
+
+// getHeartbeatInterval is as long as it can be, because a heartbeat costs a replica as much as a check, and most clients of a fleet check rarely.
+func (s *checkStream) getHeartbeatInterval() time.Duration {
+	r, router := s.replica, &s.replica.client.router
 	isActive := s.lastResultAt != 0 && s.lastSentAt-s.lastResultAt < activeDuration
-	isProbing := len(s.messages) > 0 || s.replica.isRefusing() || s.answeredHeartbeatCount < initialHeartbeatCount
-	if isProbing || isActive && s.needsCallerClock {
-		return s.lastSentAt + probeInterval
+	switch {
+	case r.isRefusing() && len(s.messages) == 0 && router.hasWorkingLocalReplica(s.lastSentAt):
+		return min(probeInterval<<min(s.refusedHeartbeatCount/initialHeartbeatCount, 8), heartbeatInterval)
+	case len(s.messages) > 0 || r.isRefusing() || s.answeredHeartbeatCount < initialHeartbeatCount || isActive && s.needsCallerClock:
+		return probeInterval
+	case s.needsCallerClock && router.hasResultAfter(s.lastSentAt-activeDuration):
+		return standbyInterval
+	case isActive && router.isAvoidedAsSlow(r):
+		return recoveryInterval
+	case r.isSpare(s.lastSentAt):
+		return spareInterval
+	default:
+		return heartbeatInterval
 	}
-	if isActive {
-		return s.lastSentAt + activeInterval
-	}
-	if s.needsCallerClock && s.replica.client.router.hasResultAfter(s.lastSentAt-activeDuration) {
-		return s.lastSentAt + standbyInterval
-	}
-	return s.lastSentAt + heartbeatInterval
+}
+
+// isAvoidedAsSlow reports whether slow gets no checks because another replica of the own site is much faster.
+func (r *router) isAvoidedAsSlow(slow *replica) bool {
+	return slow.isLocal.Load() && slices.ContainsFunc(*r.replicas.Load(), func(other *replica) bool {
+		return other.isLocal.Load() && other.isMeasured() && slow.isSlowerThan(&other.health, r.client.config.HedgeDelay/3)
+	})
 }
 
 func (s *checkStream) setWatchdog(now, deadline time.Duration) {
@@ -98,6 +115,10 @@ func (s *checkStream) receiveHeartbeat(response *streamResponse) {
 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if s.refusedHeartbeatCount++; refusal == nil {
+		s.refusedHeartbeatCount = 0
+		s.replica.discoveryDigest.Store(new(response.header.DiscoveryDigest))
+	}
 	now := readClock()
 	s.needsCallerClock = s.needsCallerClock || response.header.NeedsCallerClock
 	s.replica.extraDelay.Store(int64(min(time.Duration(response.header.ExtraDelayMillis)*time.Millisecond, maxExtraDelay)))
@@ -186,7 +207,7 @@ func (s *checkStream) inspectMessages() (hedges []hedge) {
 
 	overdueDelay := s.getOverdueDelay()
 	needsHeartbeat := now >= s.getNextHeartbeatTime()
-	next := now + heartbeatInterval
+	next := now + spareInterval
 	for _, m := range s.messages {
 		if now >= m.inspectAt || isNewStall {
 			m.inspectAt = getRevisitTime(now, m.queuedAt, overdueDelay, s.replica.scaleDelay(slowCheckDelay))
@@ -205,6 +226,8 @@ func (s *checkStream) inspectMessages() (hedges []hedge) {
 		next = min(next, s.getNextHeartbeatTime())
 	} else if stallStart == 0 {
 		next = min(next, max(now, s.heartbeatQueuedAt, s.lastResultAt)+overdueDelay)
+	} else {
+		next = min(next, now+heartbeatInterval)
 	}
 	// A replica that answers anything keeps its stream, because a handshake would add to its overload.
 	if stallStart != 0 && now-stallStart > s.getResetAge() {

@@ -14,9 +14,9 @@ func TestHeartbeatIntervalOfAStandby(t *testing.T) {
 		otherResultAt, expected time.Duration
 	}{
 		"may freeze":            {true, now - time.Second, standbyInterval},
-		"continuous clock":      {false, now - time.Second, heartbeatInterval},
-		"idle client":           {true, now - 2*activeDuration, heartbeatInterval},
-		"client without checks": {true, 0, heartbeatInterval},
+		"continuous clock":      {false, now - time.Second, spareInterval},
+		"idle client":           {true, now - 2*activeDuration, spareInterval},
+		"client without checks": {true, 0, spareInterval},
 	} {
 		_, local, remote := newTestFailover(leaseCheckHedging, false)
 		local.resultAt.Store(int64(test.otherResultAt))
@@ -28,7 +28,7 @@ func TestHeartbeatIntervalOfAStandby(t *testing.T) {
 
 func TestHeartbeatIntervalAfterACheck(t *testing.T) {
 	const now = time.Hour
-	for needsCallerClock, expected := range map[bool]time.Duration{true: probeInterval, false: activeInterval} {
+	for needsCallerClock, expected := range map[bool]time.Duration{true: probeInterval, false: heartbeatInterval} {
 		_, local, _ := newTestFailover(leaseCheckHedging, false)
 		stream := checkStream{replica: local, lastSentAt: now, lastResultAt: now, answeredHeartbeatCount: initialHeartbeatCount}
 		stream.needsCallerClock = needsCallerClock

@@ -550,6 +550,9 @@ type CheckStreamResponse struct {
 	// Set in the answer to a heartbeat by a replica with host_clock: may-freeze. It answers a check under
 	// its lease only if the stream had a message in the 500 ms before, and otherwise takes a quorum round.
 	NeedsCallerClock bool `protobuf:"varint,7,opt,name=needs_caller_clock,json=needsCallerClock,proto3" json:"needs_caller_clock,omitempty"`
+	// Set in a ready replica's answer to a heartbeat: a hash of the sites and gRPC addresses of the nodes in its status,
+	// and of the retirements of server keys. A client need not fetch the status again while this stays the same.
+	DiscoveryDigest []byte `protobuf:"bytes,14,opt,name=discovery_digest,json=discoveryDigest,proto3" json:"discovery_digest,omitempty"`
 	// Set in the answer to a heartbeat: by how much the longest round trip in the cluster exceeds 100 ms, up to 300.
 	// Writes and quorum rounds take longer accordingly, so a client should wait longer before it hedges them.
 	ExtraDelayMillis uint32 `protobuf:"varint,15,opt,name=extra_delay_millis,json=extraDelayMillis,proto3" json:"extra_delay_millis,omitempty"`
@@ -634,6 +637,13 @@ func (x *CheckStreamResponse) GetNeedsCallerClock() bool {
 		return x.NeedsCallerClock
 	}
 	return false
+}
+
+func (x *CheckStreamResponse) GetDiscoveryDigest() []byte {
+	if x != nil {
+		return x.DiscoveryDigest
+	}
+	return nil
 }
 
 func (x *CheckStreamResponse) GetExtraDelayMillis() uint32 {
@@ -1108,7 +1118,7 @@ const file_grantd_v1_check_proto_rawDesc = "" +
 	"\x12CheckStreamRequest\x12\x19\n" +
 	"\bfirst_id\x18\x01 \x01(\x04R\afirstId\x12/\n" +
 	"\x06checks\x18\x02 \x03(\v2\x17.grantd.v1.CheckRequestR\x06checks\x12!\n" +
-	"\fcaller_nanos\x18\x03 \x01(\x03R\vcallerNanos\"\xde\x02\n" +
+	"\fcaller_nanos\x18\x03 \x01(\x03R\vcallerNanos\"\x89\x03\n" +
 	"\x13CheckStreamResponse\x126\n" +
 	"\aresults\x18\x01 \x03(\v2\x1c.grantd.v1.CheckStreamResultR\aresults\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12.\n" +
@@ -1116,7 +1126,8 @@ const file_grantd_v1_check_proto_rawDesc = "" +
 	"\x11latest_unix_nanos\x18\x04 \x01(\x10R\x0flatestUnixNanos\x12\x1c\n" +
 	"\tsaturated\x18\x05 \x01(\bR\tsaturated\x12#\n" +
 	"\rexpensive_ids\x18\x06 \x03(\x04R\fexpensiveIds\x12,\n" +
-	"\x12needs_caller_clock\x18\a \x01(\bR\x10needsCallerClock\x12,\n" +
+	"\x12needs_caller_clock\x18\a \x01(\bR\x10needsCallerClock\x12)\n" +
+	"\x10discovery_digest\x18\x0e \x01(\fR\x0fdiscoveryDigest\x12,\n" +
 	"\x12extra_delay_millis\x18\x0f \x01(\rR\x10extraDelayMillis\"\xc4\x01\n" +
 	"\x11CheckStreamResult\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12)\n" +

@@ -362,6 +362,13 @@ func (m *CheckStreamResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x78
 	}
+	if len(m.DiscoveryDigest) > 0 {
+		i -= len(m.DiscoveryDigest)
+		copy(dAtA[i:], m.DiscoveryDigest)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DiscoveryDigest)))
+		i--
+		dAtA[i] = 0x72
+	}
 	if m.NeedsCallerClock {
 		i--
 		if m.NeedsCallerClock {
@@ -995,6 +1002,10 @@ func (m *CheckStreamResponse) SizeVT() (n int) {
 	}
 	if m.NeedsCallerClock {
 		n += 2
+	}
+	l = len(m.DiscoveryDigest)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.ExtraDelayMillis != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExtraDelayMillis))
@@ -2119,6 +2130,40 @@ func (m *CheckStreamResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NeedsCallerClock = bool(v != 0)
+		case 14:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiscoveryDigest", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DiscoveryDigest = append(m.DiscoveryDigest[:0], dAtA[iNdEx:postIndex]...)
+			if m.DiscoveryDigest == nil {
+				m.DiscoveryDigest = []byte{}
+			}
+			iNdEx = postIndex
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ExtraDelayMillis", wireType)

@@ -107,10 +107,11 @@ type Node struct {
 	machine *state.Machine
 	summary *tables.Summary
 	// loadedIndex is the lowest index as of which the check index can answer.
-	loadedIndex uint64
-	nodes       []*pb.Node
-	peers       peers.Table
-	trust       *trustDriver
+	loadedIndex     uint64
+	nodes           []*pb.Node
+	peers           peers.Table
+	trust           *trustDriver
+	discoveryDigest discoveryDigestCache
 	// delays is recomputed at each tick.
 	delays peers.ExtraDelays
 	// nonvotingNodes is membership.ListNonvotingNodes as of summary.

@@ -55,6 +55,7 @@ func (n *Node) publishView() {
 		view.AccessHistory, view.CheckIndex = m.accessHistory, n.machine.GetIndex().GetReader()
 		view.LoadedIndex, view.ReadIndex = n.loadedIndex, max(m.leases.GetReadIndex(), n.loadedIndex)
 		view.ExtraDelay = n.delays.Cluster.ToDuration()
+		view.DiscoveryDigest = n.discoveryDigest.getDigest(n.trust.records.GetRecord(), n.nodes)
 		view.MayFreeze, view.HasIndependentCallers = n.clocks.mayFreeze(), n.config.canUseCallerClocks()
 		view.Delay = m.predictDelay(&view)
 	}

@@ -69,8 +69,9 @@ func NewCheckServer(backend CheckBackend, options Options) (*CheckServer, error)
 func newCheckServerWithoutBackend(options Options) (s *CheckServer, err error) {
 	coreCount := cmp.Or(options.CoreCount, runtime.GOMAXPROCS(0))
 	memoryBytes := admission.GetDefaultMemoryBytes(coreCount)
+	memoryConnectionLimit := authn.GetMemoryConnectionLimit(0)
 	if limitBytes, err := resources.ReadMemoryLimit(); err == nil {
-		memoryBytes = admission.LimitMemoryBytes(memoryBytes, limitBytes)
+		memoryBytes, memoryConnectionLimit = admission.LimitMemoryBytes(memoryBytes, limitBytes), authn.GetMemoryConnectionLimit(limitBytes)
 	}
 	controller := admission.NewController(coreCount, cmp.Or(options.MemoryBytes, memoryBytes))
 	s = &CheckServer{logger: cmp.Or(options.Logger, slog.Default())}
@@ -84,9 +85,10 @@ func newCheckServerWithoutBackend(options Options) (s *CheckServer, err error) {
 	}
 	if s.connectionLimit, err = authn.GetConnectionLimit(); err != nil {
 		return nil, fmt.Errorf("read RLIMIT_NOFILE: %w", err)
-	} else if s.connectionLimit < authn.MaxConnections {
+	} else if s.connectionLimit < memoryConnectionLimit {
 		s.logger.Info("RLIMIT_NOFILE lowers the limit on connections", "connections_per_port", s.connectionLimit)
 	}
+	s.connectionLimit = min(s.connectionLimit, memoryConnectionLimit)
 	registry := metrics.NewRegistry()
 	registry.AddGauge("grantd_request_memory_bytes", "The memory that requests in progress have reserved.",
 		func() float64 { return float64(controller.GetUsedBytes()) })

@@ -6,6 +6,7 @@ import (
 
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/model/trust"
 	"polaris.example/grantd/internal/protocol/clock"
 	"polaris.example/grantd/internal/protocol/lease"
 	"polaris.example/grantd/internal/state"
@@ -57,6 +58,8 @@ type ProofState struct {
 	Durations         lease.Durations
 	// ExtraDelay is peers.ExtraDelays.Cluster.
 	ExtraDelay time.Duration
+	// DiscoveryDigest describes the nodes and the retirements in the replica's status.
+	DiscoveryDigest trust.DiscoveryDigest
 	// MayFreeze is true if the local timebases alone cannot be trusted to end a lease.
 	MayFreeze bool
 	// HasIndependentCallers is true if a caller timebase can be trusted to end it.
@@ -110,6 +113,6 @@ func (v *View) observeCaller(timebase *clock.CallerTimebase, stamp int64, now cl
 	timebase.Observe(stamp, now, v.SentRound, v.GetAnchorRound())
 	result := timebase.GetStamp()
 	result.IsRequired = v.MayFreeze && v.HasIndependentCallers
-	result.ExtraDelay = v.ExtraDelay
+	result.ExtraDelay, result.DiscoveryDigest = v.ExtraDelay, v.DiscoveryDigest
 	return result
 }

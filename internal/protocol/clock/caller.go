@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/model/trust"
 )
 
 const (
@@ -43,8 +44,9 @@ func (a *anchor) isSlowUntil(stamp time.Duration, now Reading) bool {
 type Stamp struct {
 	// IsRequired is true if the replica uses its lease only for a stamp with a recent anchor.
 	IsRequired bool
-	// ExtraDelay is that of the replica's View. The answer to a heartbeat passes both fields to the caller.
-	ExtraDelay time.Duration
+	// ExtraDelay and DiscoveryDigest are those of the replica's View. The answer to a heartbeat passes all three fields to the caller.
+	ExtraDelay      time.Duration
+	DiscoveryDigest trust.DiscoveryDigest
 
 	value time.Duration
 	// confirmed precedes a round that is in use. candidate is newer, and waits for one.

@@ -17,8 +17,11 @@ import (
 const (
 	// HandshakeTimeout limits the TLS handshake, and separately the start of the protocol that follows.
 	HandshakeTimeout = 10 * time.Second
-	// MaxConnections applies to each listener, if the process has the descriptors. Further connections wait in its backlog.
-	MaxConnections = 20_000
+	// MaxConnections applies to each listener, if the process has the descriptors and the memory. Further connections wait in its backlog.
+	MaxConnections = 100_000
+	// A listener admits one connection per memoryPerConnection of the machine, but at least minMemoryConnections.
+	memoryPerConnection  = 256 << 10
+	minMemoryConnections = 20_000
 	// reservedDescriptorCount is kept for Pebble's open files, peers and their handshakes.
 	reservedDescriptorCount = 4096
 	// maxAnonymousConnections applies to each listener, and includes handshakes in progress.
@@ -54,6 +57,11 @@ type Listener struct {
 	anonymous, authenticated list.List
 	// subjectCounts counts the connections in authenticated.
 	subjectCounts map[string]int
+}
+
+// GetMemoryConnectionLimit returns the limit of each listener in a process that may use memoryBytes.
+func GetMemoryConnectionLimit(memoryBytes uint64) int {
+	return int(min(max(memoryBytes/memoryPerConnection, minMemoryConnections), MaxConnections))
 }
 
 // NewListener returns a Listener for at most connectionLimit of sockets, which offers protocols by ALPN.

@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/model/trust"
 	"polaris.example/grantd/internal/protocol"
 	"polaris.example/grantd/internal/protocol/clock"
 	"polaris.example/grantd/internal/server/codec"
@@ -220,6 +221,9 @@ func (s *Stream) sendResults(ids []uint64, checks []protocol.Check) {
 		}
 		if count == 0 && s.stamp.ExtraDelay > 0 {
 			*response = codec.AppendExtraDelay(*response, s.stamp.ExtraDelay.Milliseconds())
+		}
+		if count == 0 && s.stamp.DiscoveryDigest != (trust.DiscoveryDigest{}) {
+			*response = codec.AppendDiscoveryDigest(*response, s.stamp.DiscoveryDigest[:])
 		}
 		if s.utilization.isSaturated() {
 			*response = codec.MarkSaturated(*response)

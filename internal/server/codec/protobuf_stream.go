@@ -20,6 +20,7 @@ const (
 	tagStreamSaturated = 5<<3 | typeVarint
 	tagStreamExpensive = 6<<3 | typeBytes
 	tagStreamClock     = 7<<3 | typeVarint
+	tagStreamDigest    = 14<<3 | typeBytes
 	tagStreamDelay     = 15<<3 | typeVarint
 
 	tagResultID        = 1<<3 | typeVarint
@@ -159,6 +160,11 @@ func AppendStreamResponse(buffer []byte, ids []uint64, checks []protocol.Check) 
 // AppendExtraDelay sets the field extra_delay_millis of the encoded CheckStreamResponse in response.
 func AppendExtraDelay(response []byte, milliseconds int64) []byte {
 	return protowire.AppendVarint(append(response, tagStreamDelay), uint64(milliseconds))
+}
+
+// AppendDiscoveryDigest sets the field discovery_digest of the encoded CheckStreamResponse in response.
+func AppendDiscoveryDigest(response, digest []byte) []byte {
+	return protowire.AppendBytes(append(response, tagStreamDigest), digest)
 }
 
 // MarkNeedsCallerClock sets the field needs_caller_clock of the encoded CheckStreamResponse in response.
