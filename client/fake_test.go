@@ -42,6 +42,9 @@ type fakeCluster struct {
 	// isGRPCOnly makes the replicas decline direct streams, as a proxy that terminates TLS does.
 	isGRPCOnly       bool
 	extraDelayMillis uint32
+	isGRPCOnly bool
+	// sendsDigests adds the discovery digest to the answers to heartbeats.
+	sendsDigests atomic.Bool
 	// network is nil unless the test has fake time.
 	network *fakeNetwork
 }
@@ -137,7 +140,7 @@ type fakeReplica struct {
 	isPaused, dropsChecks                                 atomic.Bool
 	refusal                                               atomic.Pointer[apierror.Error]
 	authorization, streamSerial                           atomic.Value
-	directStreamCount, callConnectionCount                atomic.Int64
+	directStreamCount, callConnectionCount, statusCount   atomic.Int64
 	streamCount, messageCount, heartbeatCount, checkCount atomic.Int64
 }
 
@@ -156,7 +159,7 @@ func (r *fakeReplica) startServer() {
 	listener := r.openListener()
 	tlsConfig := r.cluster.serverTLS.Clone()
 	if !r.cluster.isGRPCOnly {
-		tlsConfig.NextProtos = []string{directstream.Protocol}
+		tlsConfig.NextProtos = []string{directstream.Protocol, directstream.FeedProtocol}
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	r.stopDirectStreams = cancel
@@ -187,16 +190,20 @@ func (c fakeCredentials) ServerHandshake(socket net.Conn) (net.Conn, credentials
 	if err != nil {
 		return nil, nil, err
 	}
-	if info.(credentials.TLSInfo).State.NegotiatedProtocol != directstream.Protocol {
+	protocol := info.(credentials.TLSInfo).State.NegotiatedProtocol
+	if protocol != directstream.Protocol && protocol != directstream.FeedProtocol {
 		c.replica.callConnectionCount.Add(1)
 		return connection, info, nil
 	}
 	ctx, cancel := context.WithCancel(peer.NewContext(c.ctx, &peer.Peer{AuthInfo: info}))
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = socket.Close() })
+	_ = socket.SetDeadline(time.Time{}) // gRPC limits a handshake to two minutes.
 	stream := fakeDirectStream{directstream.New(connection)}
 	authorization, err := stream.ReceiveMessage(1 << 20)
-	if err == nil {
+	if protocol == directstream.FeedProtocol {
+		_, err = stream.ReceiveMessage(1 << 20) // A fake feed stays silent until it is closed.
+	} else if err == nil {
 		c.replica.directStreamCount.Add(1)
 		err = c.replica.serveStream(ctx, stream, string(authorization))
 	}
@@ -280,7 +287,9 @@ func (r *fakeReplica) serveStream(ctx context.Context, stream fakeStream, author
 			if refusal := r.refusal.Load(); refusal != nil {
 				send(now, &pb.CheckStreamResult{Error: refusal.ToProto()})
 			} else {
-				send(now)
+				sendMutex.Lock()
+				_ = stream.Send(&pb.CheckStreamResponse{DiscoveryDigest: r.computeDiscoveryDigest()})
+				sendMutex.Unlock()
 			}
 			continue
 		}
@@ -362,6 +371,7 @@ func (r *fakeReplica) BatchWrite(_ context.Context, request *pb.BatchWriteReques
 }
 
 func (r *fakeReplica) GetStatus(context.Context, *pb.GetStatusRequest) (*pb.GetStatusResponse, error) {
+	r.statusCount.Add(1)
 	return &pb.GetStatusResponse{Node: r.name, TrustRecord: r.trustRecord.Load(), Nodes: *cmp.Or(r.nodes.Load(), &[]*pb.NodeStatus{})}, nil
 }
 

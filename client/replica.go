@@ -51,12 +51,15 @@ type replica struct {
 	connection atomic.Pointer[callConnection]
 	// discoveryDigest is that of the latest heartbeat that the replica answered as ready. It is empty if that had none.
 	discoveryDigest atomic.Pointer[[]byte]
+	// feedRank is random, and the lowest is preferred for a feed. feedCount counts the feeds that have been dialed.
+	feedRank  uint64
+	feedCount atomic.Int64
 
 	writeGroups *coalesce.Queue[groupedWrite]
 }
 
 func newReplica(client *Client, address string) *replica {
-	r := &replica{client: client, address: address}
+	r := &replica{client: client, address: address, feedRank: rand.Uint64()}
 	r.lifetime, r.cancel = context.WithCancel(client.lifetime)
 	r.writeGroups = coalesce.NewQueue(writeGroupInterval, r.sendWriteGroups)
 	return r

@@ -148,7 +148,7 @@ func newBenchCommand() *cobra.Command {
 		command.MarkFlagsMutuallyExclusive("directory", name)
 	}
 	registerCompletion(command, "workload", cobra.FixedCompletions(bench.WorkloadNames, cobra.ShellCompDirectiveNoFileComp))
-	command.AddCommand(newBenchVerifyCommand(), newBenchServeNoopCommand(), &cobra.Command{
+	command.AddCommand(newBenchVerifyCommand(), newBenchMergeCommand(), newBenchServeNoopCommand(), &cobra.Command{
 		Use: "serve-shard", Short: "Generate a part of the load of the parent process", Hidden: true, Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			return bench.ServeShard(command.Context(), os.Stdin, os.Stdout)
@@ -168,6 +168,7 @@ func (f *benchFlags) addPartFlags(command *cobra.Command) {
 	flags.IntVar(&f.setup.Part.Number, "part", 0, "generate part `N`, from 1 to --parts, of the workload or of the share of --site")
 	flags.IntVar(&f.setup.Part.Count, "parts", 0, "the `count` of generators that divide the workload, or the share of --site")
 	command.MarkFlagsRequiredTogether("part", "parts")
+	flags.StringVar(&f.options.RecordFile, "record", "", "save the result with its histograms to `FILE`, for \"bench merge\"")
 	flags.BoolVar(&f.setup.HasExternalFaults, "external-faults", false, "send the traffic of --faults, but inject nothing")
 }
 
@@ -290,6 +291,24 @@ func newBenchVerifyCommand() *cobra.Command {
 		},
 	}
 	command.Flags().BoolVar(&isJSON, "json", false, "print one JSON object")
+	return command
+}
+
+func newBenchMergeCommand() *cobra.Command {
+	var isJSON bool
+	command := &cobra.Command{
+		Use:   "merge FILE...",
+		Short: "Combine the results that one run's load machines saved with --record",
+		Args:  cobra.MinimumNArgs(1),
+		RunE: func(command *cobra.Command, paths []string) error {
+			result, err := bench.MergeRecordFiles(paths)
+			if err != nil {
+				return err
+			}
+			return printBenchReport(command, result, &result.VerificationResult, isJSON, nil)
+		},
+	}
+	command.Flags().BoolVar(&isJSON, "json", false, "print one JSON object, with a series per second")
 	return command
 }
 

@@ -89,6 +89,10 @@ func (d *Decider) followParents(ctx context.Context) {
 	for {
 		var err error
 		address, err = d.followParent(ctx, address)
+		if errors.Is(err, directstream.ErrFeedMoved) {
+			d.endStream(err)
+			continue
+		}
 		if d.endStream(err) && ctx.Err() == nil {
 			d.options.Logger.Warn("lost the feed; forwarding checks until a replica provides it", "parent", address, "error", err)
 			backoff = wait.Backoff{}

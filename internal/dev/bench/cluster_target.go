@@ -30,6 +30,8 @@ type ClusterOptions struct {
 	// KeepRemoteStandby keeps connections to the other sites open, for runs with faults.
 	// Unary checks then go through the SDK, which fails over, instead of a generated client.
 	KeepRemoteStandby bool
+	// UsesDiscovery leaves the SDK's discovery on, as the hosts of a fleet do.
+	UsesDiscovery bool
 	// UsesFrameCheckers sends unary gRPC checks to the first replica of each site, without grpc-go.
 	UsesFrameCheckers bool
 	// GetRoundTrip, if set, returns the delay that the SDK's connections add between two
@@ -121,7 +123,7 @@ func (t *ClusterTarget) GetCaller() string { return t.caller }
 
 func (t *ClusterTarget) connectClient(ctx context.Context, site string, isUnary bool) (*client.Client, error) {
 	settings := client.Config{
-		Site: site, TLSConfig: t.tlsConfig, DisableDiscovery: true, DisableRemoteStandby: !t.options.KeepRemoteStandby,
+		Site: site, TLSConfig: t.tlsConfig, DisableDiscovery: !t.options.UsesDiscovery, DisableRemoteStandby: !t.options.KeepRemoteStandby,
 		UnaryChecks: isUnary, CheckTimeout: checkTimeout,
 	}
 	roundTrips := map[string]time.Duration{}

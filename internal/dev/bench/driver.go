@@ -23,7 +23,7 @@ import (
 const (
 	loadBatchSize      = 1000
 	loadConcurrency    = 12
-	connectConcurrency = 32
+	connectConcurrency = 128
 	// maxPacerRate is the check rate that one thread can draw and hand to a client.
 	maxPacerRate = 150_000
 	// A pacer writes to the socket itself, unless a busy client coalesces its checks. One

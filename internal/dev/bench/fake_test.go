@@ -26,6 +26,8 @@ type fakeTarget struct {
 	// overloadsWrites loses the first attempt of every single write before it takes effect, and refuses the second.
 	// A batch that repeats such a write is refused for its order.
 	overloadsWrites bool
+	// shedsBatchItems refuses the first attempt of every second write in a batch.
+	shedsBatchItems bool
 	attemptCounts   map[string]int
 
 	mutex     sync.Mutex
@@ -104,6 +106,11 @@ func (f *fakeTarget) Write(_ context.Context, writes []*pb.Write) (results []*pb
 			write.GetRevokeSubject().GetOperationId()
 		if failure := f.findOverloadFailure(id, len(writes)); failure != nil {
 			return nil, failure
+		}
+		if f.shedsBatchItems && len(results)%2 == 1 && f.attemptCounts[id] == 0 {
+			f.attemptCounts[id]++
+			results = append(results, &pb.WriteResult{Error: apierror.New(apierror.Overloaded, "shed").ToProto()})
+			continue
 		}
 		if f.outcomes[id] == nil {
 			f.outcomes[id] = f.applyWrite(write)

@@ -40,8 +40,9 @@ type Measurement struct {
 	ServerUsage
 	Generator GeneratorUsage    `json:"generator"`
 	Sites     []SiteMeasurement `json:"sites"`
-	// meters has the raw counts of each of Sites.
+	// meters and usages have the raw counts of each of Sites.
 	meters []*siteMeter
+	usages []*siteUsage
 }
 
 // ServerUsage is zero for what the target cannot sample.
@@ -116,6 +117,7 @@ func (l *loadRecord) summarizeLoad() *Measurement {
 		servers := used.sites[meter.name]
 		site := newSiteMeasurement(meter, servers)
 		m.addSite(site)
+		m.usages = append(m.usages, servers)
 		for _, writes := range []Latency{site.Grants, site.Revokes, site.Retries} {
 			writeCount += writes.Count
 			m.FailedWriteCount += writes.FailedCount
@@ -126,11 +128,11 @@ func (l *loadRecord) summarizeLoad() *Measurement {
 		deniedCount += meter.deniedCount.Load()
 		contendedCount += site.Contended.Count
 		lateness.addHistogram(&meter.lateness)
-		total.cpuTime += servers.cpuTime
-		total.leaseCheckCount += servers.leaseCheckCount
-		total.confirmedCheckCount += servers.confirmedCheckCount
-		total.quorumCheckCount += servers.quorumCheckCount
-		total.peakResidentBytes = max(total.peakResidentBytes, servers.peakResidentBytes)
+		total.CPUTime += servers.CPUTime
+		total.LeaseCheckCount += servers.LeaseCheckCount
+		total.ConfirmedCheckCount += servers.ConfirmedCheckCount
+		total.QuorumCheckCount += servers.QuorumCheckCount
+		total.PeakResidentBytes = max(total.PeakResidentBytes, servers.PeakResidentBytes)
 	}
 	m.ChecksPerSecond = computeRatio(float64(m.CheckCount-m.FailedCheckCount), m.DurationSeconds)
 	m.WritesPerSecond = computeRatio(float64(writeCount-m.FailedWriteCount), m.DurationSeconds)
@@ -178,7 +180,7 @@ func newSiteMeasurement(meter *siteMeter, servers *siteUsage) SiteMeasurement {
 			checks.P50,
 			checks.P99,
 			second.revokes.summarizeLatency().Max,
-			computeRatio(servers.residentBytes[i], mebibyte),
+			computeRatio(servers.ResidentBytes[i], mebibyte),
 			second.summarizeWithoutDeadline().P99,
 		})
 	}
@@ -190,10 +192,10 @@ func newSiteMeasurement(meter *siteMeter, servers *siteUsage) SiteMeasurement {
 
 func (u *siteUsage) summarizeUsage(checkCount uint64) ServerUsage {
 	return ServerUsage{
-		LeaseShare:     computeRatio(u.leaseCheckCount, u.leaseCheckCount+u.confirmedCheckCount+u.quorumCheckCount),
-		ConfirmedShare: computeRatio(u.confirmedCheckCount, u.leaseCheckCount+u.confirmedCheckCount+u.quorumCheckCount),
-		CPUPerCheck:    computeRatio(uint64(u.cpuTime.Microseconds()), checkCount),
-		PeakRSS:        computeRatio(u.peakResidentBytes, mebibyte),
+		LeaseShare:     computeRatio(u.LeaseCheckCount, u.LeaseCheckCount+u.ConfirmedCheckCount+u.QuorumCheckCount),
+		ConfirmedShare: computeRatio(u.ConfirmedCheckCount, u.LeaseCheckCount+u.ConfirmedCheckCount+u.QuorumCheckCount),
+		CPUPerCheck:    computeRatio(uint64(u.CPUTime.Microseconds()), checkCount),
+		PeakRSS:        computeRatio(u.PeakResidentBytes, mebibyte),
 	}
 }
 

@@ -40,7 +40,7 @@ func TestMeterClassifiesChecks(t *testing.T) {
 	}
 	meter.addCheck(meter.start, time.Second, "", false, contendedClass)
 
-	site := newSiteMeasurement(meter, &siteUsage{residentBytes: make([]uint64, 2)})
+	site := newSiteMeasurement(meter, &siteUsage{ResidentBytes: make([]uint64, 2)})
 	if site.Checks.Count != 2001 || site.Checks.FailedCount != 16 || site.LongestOutage != 15 {
 		t.Errorf("checks %+v with an outage of %v ms, expected 16 late ones, 15 of them consecutive", site.Checks, site.LongestOutage)
 	}

@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -42,6 +43,8 @@ type Options struct {
 	ShardCount int
 	// HistoryFile, if set, receives the history.
 	HistoryFile string
+	// RecordFile, if set, receives the result with its histograms, for MergeRecordFiles.
+	RecordFile string
 	// Progress receives the progress bar and one line per phase.
 	Progress io.Writer
 
@@ -92,6 +95,9 @@ type Result struct {
 func Run(ctx context.Context, target Target, options Options) (*Result, error) {
 	options.Workload.ConnectionCount = options.Workload.countConnections(target.GetSites())
 	w := options.Workload
+	if options.RecordFile != "" && (w.HasSaturationSearch() || slices.Contains([]string{Curve, Noisy, Operations}, w.Name)) {
+		return nil, fmt.Errorf("workload %s has several loads, so it cannot be recorded for a merge", w.Name)
+	}
 	historyDirectory, err := os.MkdirTemp("", "grantd-histories-")
 	if err != nil {
 		return nil, err
@@ -142,6 +148,12 @@ func Run(ctx context.Context, target Target, options Options) (*Result, error) {
 	}
 	var verifyError error
 	result.VerificationResult, verifyError = verifyRun(ctx, generator, historyDirectory, &options)
+	if options.RecordFile != "" {
+		// A part whose read-back failed must not count as verified.
+		saved := *result
+		saved.IsVerified = saved.IsVerified && err == nil
+		err = errors.Join(err, saveRecord(options.RecordFile, w, &saved))
+	}
 	return result, errors.Join(err, verifyError)
 }
 

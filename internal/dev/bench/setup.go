@@ -33,7 +33,7 @@ type Setup struct {
 	Part Part
 	// HasExternalFaults leaves the injection of the workload's faults to the operator or to another generator.
 	HasExternalFaults bool
-	// KeepRemoteStandby is that of ClusterOptions. A workload with faults implies it.
+	// KeepRemoteStandby is that of ClusterOptions. A workload with faults implies it, and so does Global.
 	KeepRemoteStandby bool
 	// AgentCount, if positive, is the number of agents that the checks pass through. Each site gets at least one.
 	AgentCount int
@@ -169,7 +169,9 @@ func runOnCluster(ctx context.Context, setup Setup, options Options) (*Result, e
 	clusterOptions := ClusterOptions{
 		Description:       *description,
 		Site:              setup.Site,
-		KeepRemoteStandby: setup.KeepRemoteStandby || len(options.Workload.FaultNames) > 0,
+		KeepRemoteStandby: setup.KeepRemoteStandby || len(options.Workload.FaultNames) > 0 || options.Workload.Name == Global,
+		// The status of a no-op server lists no nodes.
+		UsesDiscovery:     options.Workload.Name == Global && options.TargetName != TargetNoop,
 		UsesFrameCheckers: options.Workload.Name == Overload,
 	}
 	switch devOptions, err := devcluster.LoadOptions(setup.Directory); {

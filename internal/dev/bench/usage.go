@@ -14,14 +14,14 @@ import (
 // statusTimeout keeps a paused server from delaying the samples of the others by more than a part of a second.
 const statusTimeout = 500 * time.Millisecond
 
-// siteUsage is what the servers of one site consumed during the measured window.
+// siteUsage is what the servers of one site consumed during the measured window. A partRecord saves its fields.
 type siteUsage struct {
-	cpuTime                           time.Duration
-	leaseCheckCount, quorumCheckCount uint64
-	confirmedCheckCount               uint64
-	peakResidentBytes                 uint64
-	// residentBytes holds the largest server's RSS at the end of each second.
-	residentBytes []uint64
+	CPUTime                           time.Duration
+	LeaseCheckCount, QuorumCheckCount uint64
+	ConfirmedCheckCount               uint64
+	PeakResidentBytes                 uint64
+	// ResidentBytes holds the largest server's RSS at the end of each second.
+	ResidentBytes []uint64
 }
 
 type usage struct {
@@ -36,7 +36,7 @@ type usage struct {
 func (d *Driver) sampleUsage(ctx context.Context, w window) usage {
 	result := usage{sites: map[string]*siteUsage{}}
 	for _, site := range d.sites {
-		result.sites[site.Name] = &siteUsage{residentBytes: make([]uint64, w.getSecondCount())}
+		result.sites[site.Name] = &siteUsage{ResidentBytes: make([]uint64, w.getSecondCount())}
 	}
 	var memoryBefore, memoryAfter runtime.MemStats
 	runtime.ReadMemStats(&memoryBefore)
@@ -62,12 +62,12 @@ func (d *Driver) sampleUsage(ctx context.Context, w window) usage {
 				previous[sample.Name] = &sample
 				continue
 			}
-			site.cpuTime += advanceCounter(&last.CPUTime, sample.CPUTime)
-			site.leaseCheckCount += advanceCounter(&last.LeaseCheckCount, sample.LeaseCheckCount)
-			site.confirmedCheckCount += advanceCounter(&last.ConfirmedCheckCount, sample.ConfirmedCheckCount)
-			site.quorumCheckCount += advanceCounter(&last.QuorumCheckCount, sample.QuorumCheckCount)
-			site.peakResidentBytes = max(site.peakResidentBytes, sample.PeakResidentBytes)
-			site.residentBytes[second-1] = max(site.residentBytes[second-1], sample.ResidentBytes)
+			site.CPUTime += advanceCounter(&last.CPUTime, sample.CPUTime)
+			site.LeaseCheckCount += advanceCounter(&last.LeaseCheckCount, sample.LeaseCheckCount)
+			site.ConfirmedCheckCount += advanceCounter(&last.ConfirmedCheckCount, sample.ConfirmedCheckCount)
+			site.QuorumCheckCount += advanceCounter(&last.QuorumCheckCount, sample.QuorumCheckCount)
+			site.PeakResidentBytes = max(site.PeakResidentBytes, sample.PeakResidentBytes)
+			site.ResidentBytes[second-1] = max(site.ResidentBytes[second-1], sample.ResidentBytes)
 		}
 	}
 	runtime.ReadMemStats(&memoryAfter)

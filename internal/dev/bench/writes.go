@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -50,6 +51,8 @@ type plannedWrite struct {
 	busyKey *busyKey
 	// membership is set if the write adds or removes it. number is then zero, or a grant that depends on it.
 	membership *membershipState
+	// isShed is true if the latest attempt was refused with OVERLOADED.
+	isShed bool
 	// writeCount marks the affected checks as contended from planning until finishWrite. It may be nil.
 	writeCount *atomic.Int32
 }
@@ -228,6 +231,7 @@ func (d *Driver) executeWrites(
 			record.Result, failure = results[i], apierror.FromProto(results[i].GetError())
 		}
 		d.history.RecordWrite(record)
+		write.isShed = failure != nil && failure.Reason == apierror.Overloaded && !history.IsOutcomeUnknown(failure)
 		switch {
 		case failure == nil:
 			d.applyResult(write, record.Result)
@@ -237,6 +241,8 @@ func (d *Driver) executeWrites(
 			// A delegation with a short lifetime can wait in a full queue, or through a fault, until after its end.
 		case history.IsOutcomeUnknown(failure):
 			unresolved, cause = append(unresolved, write), cmp.Or(cause, failure)
+		case write.isShed:
+			cause = cmp.Or(cause, failure)
 		default:
 			cause = failure
 		}
@@ -280,18 +286,19 @@ func (d *Driver) addUnresolved(writes []*plannedWrite) {
 }
 
 // executeUntilResolved retries writes with unknown outcomes under their operation IDs, up to maxAttemptCount times.
-// It also retries a single write that was refused because of an overload.
+// It also retries those that were refused because of an overload.
 func (d *Driver) executeUntilResolved(ctx context.Context, site *siteClients, writes []*plannedWrite) error {
 	for attempt := 1; ; attempt++ {
 		unresolved, cause := d.executeWrites(ctx, site, writes)
 		if cause == nil {
 			return nil
 		}
-		if history.IsOutcomeUnknown(cause) {
-			writes = unresolved
-		} else if cause.Reason != apierror.Overloaded || len(writes) > 1 {
+		if !history.IsOutcomeUnknown(cause) && cause.Reason != apierror.Overloaded {
 			return cause
 		}
+		writes = slices.DeleteFunc(slices.Clone(writes), func(write *plannedWrite) bool {
+			return !write.isShed && !slices.Contains(unresolved, write)
+		})
 		if attempt == maxAttemptCount || wait.Sleep(ctx, retryDelay) != nil {
 			return cause
 		}

@@ -11,6 +11,7 @@
 package directstream
 
 import (
+	"errors"
 	"fmt"
 	"io"
 
@@ -25,6 +26,9 @@ const Protocol = "grantd-check/1"
 // FeedProtocol has the same frames. After the authorization, an agent sends a
 // wire.FeedRequest and then FeedHeartbeats, and the replica sends FeedUpdates.
 const FeedProtocol = "grantd-feed/1"
+
+// ErrFeedMoved is the error of a read from a feed that its client has closed, to spread the feeds over the site's replicas again.
+var ErrFeedMoved = errors.New("the feed moves to another replica of the site, to spread the load")
 
 const (
 	kindMessage byte = iota
