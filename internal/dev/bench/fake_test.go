@@ -107,8 +107,8 @@ func (f *fakeTarget) Write(_ context.Context, writes []*pb.Write) (results []*pb
 		if failure := f.findOverloadFailure(id, len(writes)); failure != nil {
 			return nil, failure
 		}
-		if f.shedsBatchItems && len(results)%2 == 1 && f.attemptCounts[id] == 0 {
-			f.attemptCounts[id]++
+		if f.shedsBatchItems && len(results)%2 == 1 && f.attemptCounts["shed "+id] == 0 {
+			f.attemptCounts["shed "+id]++
 			results = append(results, &pb.WriteResult{Error: apierror.New(apierror.Overloaded, "shed").ToProto()})
 			continue
 		}

@@ -45,11 +45,21 @@ func TestMergeOfRecordedParts(t *testing.T) {
 	merged, err := MergeRecordFiles(paths)
 	testutil.RequireNoError(t, err)
 	testutil.RequireEqual(t, "check count", merged.CheckCount, results[0].CheckCount+results[1].CheckCount)
-	testutil.RequireEqual(t, "revokes of site b", merged.Sites[1].Revokes.Count, results[0].Sites[1].Revokes.Count+results[1].Sites[1].Revokes.Count)
+	testutil.RequireEqual(
+		t,
+		"revokes of site b",
+		merged.Sites[1].Revokes.Count,
+		results[0].Sites[1].Revokes.Count+results[1].Sites[1].Revokes.Count,
+	)
 	testutil.RequireEqual(t, "longest revoke", merged.RevokeMax, max(results[0].RevokeMax, results[1].RevokeMax))
 	testutil.RequireEqual(t, "grant count", merged.GrantCount, 2*results[0].GrantCount)
 	if !merged.IsVerified || merged.ViolationCount == 0 || merged.ViolationCount != results[1].ViolationCount {
-		t.Errorf("%d violations with IsVerified %t, expected the second part's %d", merged.ViolationCount, merged.IsVerified, results[1].ViolationCount)
+		t.Errorf(
+			"%d violations with IsVerified %t, expected the second part's %d",
+			merged.ViolationCount,
+			merged.IsVerified,
+			results[1].ViolationCount,
+		)
 	}
 
 	single, err := MergeRecordFiles(paths[:1])
@@ -75,6 +85,11 @@ func TestShedWritesOfALoadAreRepeated(t *testing.T) {
 	target.shedsBatchItems = true
 	result := requireRun(t, target, newTestOptions(t, Polaris))
 	if result.ViolationCount != 0 || result.VerifiedReadCount < int64(result.GrantCount) {
-		t.Errorf("%d violations and %d reads, expected none and all %d grants", result.ViolationCount, result.VerifiedReadCount, result.GrantCount)
+		t.Errorf(
+			"%d violations and %d reads, expected none and all %d grants",
+			result.ViolationCount,
+			result.VerifiedReadCount,
+			result.GrantCount,
+		)
 	}
 }
