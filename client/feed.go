@@ -13,7 +13,8 @@ import (
 const (
 	// feedReturnDelay is about how long a preferred replica must have worked before a feed moves to it.
 	feedReturnDelay = 30 * time.Second
-	// The delay doubles with each feed that the replica has had, up to maxFeedReturnShift times, because it may answer checks and refuse feeds.
+	// The delay doubles with each feed that the replica has had, up to maxFeedReturnShift times,
+	// because it may answer checks and refuse feeds.
 	maxFeedReturnShift = 6
 )
 

@@ -43,7 +43,8 @@ func (s *checkStream) getNextHeartbeatTime() time.Duration {
 	return s.lastSentAt + s.getHeartbeatInterval()
 }
 
-// getHeartbeatInterval is as long as it can be, because a heartbeat costs a replica as much as a check, and most clients of a fleet check rarely.
+// getHeartbeatInterval is as long as it can be, because a heartbeat costs a replica as much as a check,
+// and most clients of a fleet check rarely.
 func (s *checkStream) getHeartbeatInterval() time.Duration {
 	r, router := s.replica, &s.replica.client.router
 	isActive := s.lastResultAt != 0 && s.lastSentAt-s.lastResultAt < activeDuration
@@ -222,11 +223,12 @@ func (s *checkStream) inspectMessages() (hedges []hedge) {
 	if needsHeartbeat {
 		s.queueHeartbeat(now)
 	}
-	if s.heartbeatQueuedAt == 0 {
+	switch {
+	case s.heartbeatQueuedAt == 0:
 		next = min(next, s.getNextHeartbeatTime())
-	} else if stallStart == 0 {
+	case stallStart == 0:
 		next = min(next, max(now, s.heartbeatQueuedAt, s.lastResultAt)+overdueDelay)
-	} else {
+	default:
 		next = min(next, now+heartbeatInterval)
 	}
 	// A replica that answers anything keeps its stream, because a handshake would add to its overload.
