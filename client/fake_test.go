@@ -42,7 +42,6 @@ type fakeCluster struct {
 	// isGRPCOnly makes the replicas decline direct streams, as a proxy that terminates TLS does.
 	isGRPCOnly       bool
 	extraDelayMillis uint32
-	isGRPCOnly bool
 	// sendsDigests adds the discovery digest to the answers to heartbeats.
 	sendsDigests atomic.Bool
 	// network is nil unless the test has fake time.
