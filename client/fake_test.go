@@ -287,7 +287,7 @@ func (r *fakeReplica) serveStream(ctx context.Context, stream fakeStream, author
 				send(now, &pb.CheckStreamResult{Error: refusal.ToProto()})
 			} else {
 				sendMutex.Lock()
-				_ = stream.Send(&pb.CheckStreamResponse{DiscoveryDigest: r.computeDiscoveryDigest()})
+				_ = stream.Send(&pb.CheckStreamResponse{DiscoveryDigest: r.computeDiscoveryDigest(), ExtraDelayMillis: r.cluster.extraDelayMillis})
 				sendMutex.Unlock()
 			}
 			continue
