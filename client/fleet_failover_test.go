@@ -176,15 +176,14 @@ func TestLostSiteCostsOneRoundTripAndReturnsGradually(t *testing.T) {
 func TestQuorumRoundsCauseFewHedgesAndProbes(t *testing.T) {
 	runWithFleet(t, func(t *testing.T, f *fleet) {
 		const roundDuration = 160 * time.Millisecond
-		usual := f.sendChecks(4 * time.Second)
+		f.sendChecks(4 * time.Second)
 		for _, r := range f.local {
 			r.resultDelay.Store(int64(roundDuration))
 		}
 		f.sendChecks(4 * time.Second)
 		slow := f.sendChecks(4 * time.Second)
-		if slow.attemptCount > slow.checkCount*11/10 || slow.heartbeatCount > usual.heartbeatCount*3/2 {
-			t.Errorf("%d checks caused %d attempts and %d heartbeats, against %d heartbeats before",
-				slow.checkCount, slow.attemptCount, slow.heartbeatCount, usual.heartbeatCount)
+		if slow.attemptCount > slow.checkCount*11/10 || slow.heartbeatCount > slow.checkCount/2 {
+			t.Errorf("%d checks caused %d attempts and %d heartbeats", slow.checkCount, slow.attemptCount, slow.heartbeatCount)
 		}
 		testutil.RequireEqual(t, "share of the other continent", slow.requireAnswers(t, roundDuration+15*time.Millisecond), 0)
 	})
