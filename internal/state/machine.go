@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/state/auditlog"
 	"polaris.example/grantd/internal/state/execution"
 	"polaris.example/grantd/internal/state/feed"
@@ -54,29 +55,57 @@ type Machine struct {
 	failure error
 }
 
-// Open loads the state in store and its check index. An empty store is
-// the state at index 0. The caller remains responsible for closing store.
-func Open(store kv.Store, options Options) (*Machine, error) {
+// LoadedGrants is an incomplete check index, which has the grants of a state. Loading them takes nearly all the time of Open.
+type LoadedGrants struct {
+	index        *index.Index
+	appliedIndex uint64
+	floor        model.Time
+}
+
+// LoadGrants reads the grants in store, and only one other key.
+func LoadGrants(store kv.SizedReader, options Options) (loaded *LoadedGrants, err error) {
 	if options.NewIndex == nil {
 		options.NewIndex = index.New
 	}
+	loaded = &LoadedGrants{index: options.NewIndex()}
+	if loaded.appliedIndex, loaded.floor, err = tables.LoadGrants(store, loaded.index); err != nil {
+		return nil, fmt.Errorf("open state: %w", err)
+	}
+	return loaded, nil
+}
+
+// Open loads the state in store and its check index. An empty store is
+// the state at index 0. The caller remains responsible for closing store.
+func Open(store kv.Store, options Options) (*Machine, error) {
+	grants, err := LoadGrants(store, options)
+	if err != nil {
+		return nil, err
+	}
+	return grants.OpenMachine(store, options)
+}
+
+// OpenMachine is the rest of Open, for a store with the contents that LoadGrants has read. It consumes g.
+func (g *LoadedGrants) OpenMachine(store kv.Store, options Options) (*Machine, error) {
 	options.ReclaimBudget = cmp.Or(options.ReclaimBudget, defaultReclaimBudget)
 	options.AuditArchive = cmp.Or[auditlog.Archive](options.AuditArchive, auditlog.NoArchive{})
-	machine := &Machine{options: options}
-	if err := machine.loadState(store); err != nil {
+	machine := &Machine{options: options, index: g.index}
+	if err := machine.loadState(store, g); err != nil {
 		return nil, fmt.Errorf("open state: %w", err)
 	}
 	return machine, nil
 }
 
-func (m *Machine) loadState(store kv.Store) error {
+func (m *Machine) loadState(store kv.Store, grants *LoadedGrants) error {
 	summary, err := tables.LoadSummary(store)
 	if err != nil {
 		return err
 	}
+	if summary.Index != grants.appliedIndex || summary.Floor != grants.floor {
+		return fmt.Errorf("%w: the state has index %d and time floor %d, but its grants were read at index %d and time floor %d",
+			kv.ErrCorrupt, summary.Index, summary.Floor, grants.appliedIndex, grants.floor)
+	}
 	m.summary.Store(summary)
-	m.index = m.options.NewIndex()
-	if err := tables.LoadCheckIndex(store, summary, m.index); err != nil {
+	if err := tables.CompleteCheckIndex(store, summary, m.index); err != nil {
 		return err
 	}
 	m.feedLog = feed.NewLog(summary.GetCursor(), cmp.Or(m.options.FeedLogSize, feed.DefaultLogSize))

@@ -21,11 +21,11 @@ const (
 	maxCollectionCount = 3
 )
 
-// loadImage builds the check index of image, which also verifies its grants. Two
+// loadImage builds the check index of image unless it has one, which also verifies its grants. Two
 // indexes would double a replica's memory, so it first drops the current one, and
 // rebuilds that if the image is unusable. The current store stays open and unchanged.
 func (i transferInstaller) loadImage(image *stateStore) error {
-	if err := i.getFailure(); err != nil {
+	if err := i.getFailure(); err != nil || image.machine.GetIndex() != nil {
 		return err
 	}
 	oldIndex, grantCount := weak.Make(i.GetMachine().GetIndex()), i.GetMachine().GetGrantCount()

@@ -3,6 +3,7 @@ package storage
 import (
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"sync/atomic"
 
@@ -41,19 +42,53 @@ func (d *storeDirectory) resumeState(name string) (*stateStore, error) {
 	if !slices.Contains(names, name) {
 		return nil, fmt.Errorf("%w: state store %q is missing", kv.ErrCorrupt, name)
 	}
-	return d.openState(name, d.loadMachine)
+	preview := &statePreview{options: d.options.State}
+	var base kv.Store
+	if volume, hasPreview := d.volume.(kv.PreviewVolume); hasPreview {
+		base, err = volume.OpenWithPreview(name, preview.loadGrants)
+	} else {
+		base, err = d.volume.Open(name, kv.ProfileState)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return preview.openState(name, base, d.loadMachine)
+}
+
+// importState stores the image in reader under name. If buildsIndex is set, it tries to load the grants while they arrive.
+func (d *storeDirectory) importState(name string, reader io.Reader, buildsIndex bool) (*statePreview, error) {
+	preview := &statePreview{options: d.options.State}
+	if volume, hasPreview := d.volume.(kv.PreviewVolume); hasPreview && buildsIndex {
+		return preview, volume.ImportWithPreview(name, reader, preview.loadGrants)
+	}
+	return preview, d.volume.Import(name, reader)
 }
 
 func (d *storeDirectory) loadMachine(store kv.Store) (*state.Machine, error) {
 	return state.Open(store, d.options.State)
 }
 
-func (d *storeDirectory) openState(name string, openMachine func(kv.Store) (*state.Machine, error)) (*stateStore, error) {
-	base, err := d.volume.Open(name, kv.ProfileState)
-	if err != nil {
-		return nil, err
+// statePreview has the grants that were read before their store was open, and their digest.
+// Both are nil if there was no preview or it failed. The open store is then read instead, which reports any damage.
+type statePreview struct {
+	options state.Options
+	grants  *state.LoadedGrants
+	scan    *digestkv.GrantScan
+}
+
+func (p *statePreview) loadGrants(reader kv.SizedReader) {
+	scan := &digestkv.GrantScan{SizedReader: reader}
+	if grants, err := state.LoadGrants(scan, p.options); err == nil {
+		p.grants, p.scan = grants, scan
 	}
-	store, err := digestkv.OpenStore(base)
+}
+
+// openState verifies base against its digest, and opens its machine: with the loaded grants, or else by openMachine. An error closes base.
+func (p *statePreview) openState(name string, base kv.Store, openMachine func(kv.Store) (*state.Machine, error)) (*stateStore, error) {
+	if p.grants != nil {
+		openMachine = func(store kv.Store) (*state.Machine, error) { return p.grants.OpenMachine(store, p.options) }
+	}
+	store, err := digestkv.OpenStore(base, p.scan)
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("verify store %q: %w", name, err), base.Close())
 	}

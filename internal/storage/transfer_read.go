@@ -6,6 +6,7 @@ import (
 	"io"
 
 	"polaris.example/grantd/internal/state"
+	"polaris.example/grantd/internal/state/kv"
 	"polaris.example/grantd/internal/wire"
 	"polaris.example/grantd/internal/wire/frame"
 )
@@ -135,12 +136,17 @@ func (t *Transfer) readEntries(reader io.Reader, header *wire.TransferHeader, tr
 
 func (t *Transfer) readImage(reader io.Reader, trailer *wire.TransferTrailer) error {
 	name := t.disk.newStoreName(statePrefix)
-	if err := t.disk.volume.Import(name, reader); err != nil {
+	// A second index beside a large one would double the memory, so Install then builds it.
+	preview, err := t.disk.importState(name, reader, t.disk.GetMachine().GetGrantCount() < minCollectedGrantCount)
+	if err != nil {
 		return err
 	}
-	err := readTransferMessage(reader, trailer)
+	var base kv.Store
+	if err = readTransferMessage(reader, trailer); err == nil {
+		base, err = t.disk.volume.Open(name, kv.ProfileState)
+	}
 	if err == nil {
-		t.image, err = t.disk.openState(name, state.OpenSummary)
+		t.image, err = preview.openState(name, base, state.OpenSummary)
 	}
 	if err != nil {
 		return errors.Join(err, t.disk.volume.Remove(name))

@@ -285,7 +285,6 @@ var recoveryMutants = []mutant{
 			{"storage/transfer_read.go", "if previous != d.state.Load() {", `d.volume.Remove(d.emptyLogName)
 				d.emptyLogName = ""
 				if previous != d.state.Load() {`},
-			{"storage/transfer_read.go", `"io"`, `"io"; "polaris.example/grantd/internal/state/kv"`},
 		},
 		scenario:        "TestInterruptedColdStartKeepsEveryCopy",
 		expectedFailure: `the disks of .* are old or empty`,

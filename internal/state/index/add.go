@@ -7,15 +7,18 @@ import (
 	"sync"
 
 	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/state/index/allocator"
 )
 
 // A grant is added by filling its block (batch.go) and then passing it through
 // these stages, the last of which makes it visible to checks. Each stage has its own
 // table and its own fields to write, so during a load each can work on a different batch.
-var stages = [len(stageCompletion{})]func(x *Index, group []addition){acquireNames, insertIDs, appendLinks}
+var stages = [len(stageCompletion{})]func(x *Index, queue *allocator.PrefetchQueue, group []addition){
+	acquireNames, insertIDs, queueExpiries, appendLinks,
+}
 
 // stageCompletion has an element for each stage, which is done once a batch has left that stage.
-type stageCompletion [3]sync.WaitGroup
+type stageCompletion [4]sync.WaitGroup
 
 // Add stores a valid grant, whose ID must be above all earlier ones. A grant
 // whose parent is missing is dropped: it has no authority, and since it expired
@@ -24,10 +27,10 @@ func (x *Index) Add(record model.Record) {
 	batch := &x.writerBatch
 	batch.Append(&record)
 	// These cache misses overlap those of the first stage.
-	prefetchIDBuckets(x, batch.additions)
-	prefetchChainBuckets(x, batch.additions)
+	prefetchIDBuckets(x, nil, batch.additions)
+	prefetchChainBuckets(x, nil, batch.additions)
 	for _, runStage := range stages {
-		runStage(x, batch.additions)
+		runStage(x, nil, batch.additions)
 	}
 	batch.reset()
 }
@@ -44,7 +47,7 @@ func (x *Index) AddBatch(batch *Batch, admitNext func()) {
 	for number, runStage := range stages {
 		previous[number].Wait()
 		for group := range slices.Chunk(batch.additions, batchWidth) {
-			runStage(x, group)
+			runStage(x, &batch.prefetches, group)
 		}
 		if number == len(stages)-1 {
 			filterWriter{x}.propagateAncestors(math.MaxInt)
@@ -55,13 +58,15 @@ func (x *Index) AddBatch(batch *Batch, admitNext func()) {
 }
 
 // acquireNames sets the subject and the actions of each grant.
-func acquireNames(x *Index, group []addition) {
+func acquireNames(x *Index, queue *allocator.PrefetchQueue, group []addition) {
 	for position := range group {
-		x.names.prefetchBucket(nil, group[position].subject.hash)
+		x.names.prefetchBucket(queue, group[position].subject.hash)
 	}
+	queue.IssuePrefetches()
 	for position := range group {
-		x.names.prefetchEntry(nil, group[position].subject.hash)
+		x.names.prefetchEntry(queue, group[position].subject.hash)
 	}
+	queue.IssuePrefetches()
 	for position := range group {
 		added := &group[position]
 		grant := x.arena.getGrant(added.grant)
@@ -80,23 +85,25 @@ func acquireNames(x *Index, group []addition) {
 	}
 }
 
-func prefetchIDBuckets(x *Index, group []addition) {
+func prefetchIDBuckets(x *Index, queue *allocator.PrefetchQueue, group []addition) {
 	for position := range group {
-		x.grants.entries.prefetchBucket(nil, group[position].idHash)
+		x.grants.entries.prefetchBucket(queue, group[position].idHash)
 		if parent := group[position].parent; !parent.IsZero() {
-			x.grants.entries.prefetchBucket(nil, x.hasher.hashSequence(parent.GetSequence()))
+			x.grants.entries.prefetchBucket(queue, x.hasher.hashSequence(parent.GetSequence()))
 		}
 	}
 }
 
-// insertIDs links each grant to its parent, and makes it findable by ID and by expiry.
-func insertIDs(x *Index, group []addition) {
-	prefetchIDBuckets(x, group)
+// insertIDs links each grant to its parent, and makes it findable by ID.
+func insertIDs(x *Index, queue *allocator.PrefetchQueue, group []addition) {
+	prefetchIDBuckets(x, queue, group)
+	queue.IssuePrefetches()
 	for position := range group {
 		if parent := group[position].parent; !parent.IsZero() {
-			x.grants.entries.prefetchEntry(nil, x.hasher.hashSequence(parent.GetSequence()))
+			x.grants.entries.prefetchEntry(queue, x.hasher.hashSequence(parent.GetSequence()))
 		}
 	}
+	queue.IssuePrefetches()
 	storedCount := 0
 	for position := range group {
 		added := &group[position]
@@ -107,14 +114,22 @@ func insertIDs(x *Index, group []addition) {
 		x.lastSequence = grant.sequence
 		if !added.parent.IsZero() && !linkDependencies(x, grant, added) {
 			// Reclaim frees the block, because its names belong to another stage.
-			x.droppedGrants, added.actions = append(x.droppedGrants, added.grant), nil
+			x.droppedGrants, added.isDropped = append(x.droppedGrants, added.grant), true
 			continue
 		}
-		x.expiries.pushGrant(added.grant)
 		x.grants.entries.insertEntry(added.idHash, added.grant)
 		storedCount++
 	}
 	x.grantCount.Add(int64(storedCount))
+}
+
+// queueExpiries makes each stored grant findable by its expiry.
+func queueExpiries(x *Index, _ *allocator.PrefetchQueue, group []addition) {
+	for position := range group {
+		if added := &group[position]; !added.isDropped {
+			x.expiries.pushGrant(added.grant)
+		}
+	}
 }
 
 // linkDependencies sets a grant's parent and path, and reports whether all are stored.
@@ -132,27 +147,29 @@ func linkDependencies(x *Index, grant *storedGrant, added *addition) bool {
 	return true
 }
 
-func prefetchChainBuckets(x *Index, group []addition) {
+func prefetchChainBuckets(x *Index, queue *allocator.PrefetchQueue, group []addition) {
 	for position := range group {
 		for _, action := range group[position].actions {
-			x.chains.prefetchBucket(nil, action.chainHash)
+			x.chains.prefetchBucket(queue, action.chainHash)
 		}
 	}
 }
 
 // appendLinks publishes each grant in the chain of each of its actions.
-func appendLinks(x *Index, group []addition) {
-	prefetchChainBuckets(x, group)
+func appendLinks(x *Index, queue *allocator.PrefetchQueue, group []addition) {
+	prefetchChainBuckets(x, queue, group)
+	queue.IssuePrefetches()
 	for position := range group {
 		for _, action := range group[position].actions {
-			x.chains.prefetchEntry(nil, action.chainHash)
+			x.chains.prefetchEntry(queue, action.chainHash)
 		}
 	}
+	queue.IssuePrefetches()
 	for position := range group {
 		added := &group[position]
 		grant := x.arena.getGrant(added.grant)
 		switch {
-		case len(added.actions) == 0: // The grant was dropped.
+		case added.isDropped || len(added.actions) == 0:
 		case grant.hasFlag(flagMembership):
 			x.editMembership(getLinkReference(added.grant, 0), appendLink)
 		default:

@@ -16,6 +16,8 @@ type Batch struct {
 	// The additions refer to parts of actions and texts, which stay intact when either grows.
 	actions []addedAction
 	texts   []byte
+	// prefetches is empty between the steps of a stage.
+	prefetches allocator.PrefetchQueue
 }
 
 // addition is a filled block, and what the stages need beside it.
@@ -28,6 +30,8 @@ type addition struct {
 	// actions has one element for each link, by distance.
 	actions   []addedAction
 	heldNames []hashedText
+	// isDropped is set if the parent or a membership of the path is missing.
+	isDropped bool
 }
 
 type hashedText struct {

@@ -33,6 +33,14 @@ type Reader interface {
 	ScanReverse(lower, upper []byte, visit func(key, value []byte) bool) error
 }
 
+// SizedReader is a Reader whose keys can be divided for a parallel scan. It is safe for concurrent use.
+type SizedReader interface {
+	Reader
+	// EstimateSize returns roughly the stored bytes of the keys from lower to upper,
+	// where lower <= upper. It may ignore the batches that are not flushed.
+	EstimateSize(lower, upper []byte) (uint64, error)
+}
+
 // Batch collects changes that commit atomically. Its methods copy their
 // arguments. Reading the store does not show them before Commit.
 type Batch interface {
@@ -68,13 +76,10 @@ type Snapshot interface {
 // Store is one database. It is safe for concurrent use. After a crash it holds
 // a prefix of the committed batches that includes every durable one.
 type Store interface {
-	Reader
+	SizedReader
 	NewBatch() Batch
 	// NewSnapshot fails once the store is closed.
 	NewSnapshot() (Snapshot, error)
-	// EstimateSize returns roughly the stored bytes of the keys from lower to upper,
-	// where lower <= upper. It may ignore the batches that are not flushed.
-	EstimateSize(lower, upper []byte) (uint64, error)
 	// Flush makes every committed batch durable.
 	Flush() error
 	// Export streams a checksummed image that holds at least every batch
@@ -107,4 +112,15 @@ type Volume interface {
 	Remove(name string) error
 	// List returns the names of all stores in ascending order.
 	List() ([]string, error)
+}
+
+// PreviewVolume is a Volume that lets a caller read a store with ProfileState before it is open. The reader
+// of a preview is tuned for scans, and is valid only during the call. Neither method need call preview.
+type PreviewVolume interface {
+	Volume
+	// OpenWithPreview is Open. It calls preview first, while no compaction runs.
+	OpenWithPreview(name string, preview func(SizedReader)) (Store, error)
+	// ImportWithPreview is Import. It calls preview on another goroutine while the image arrives, and waits for it.
+	// A read blocks until its part of the image is there, and fails once the import has failed.
+	ImportWithPreview(name string, reader io.Reader, preview func(SizedReader)) error
 }

@@ -27,13 +27,21 @@ const (
 // loader derives the Summary and the check index from the store.
 type loader struct{ *View }
 
-// LoadCheckIndex fills target, an empty index, from store, whose summary is given.
-func LoadCheckIndex(store kv.Store, summary *Summary, target *index.Index) error {
-	l := loader{newView(store, nil, summary)}
+// LoadGrants adds the grants in store to target, an empty index. It reads only ProgressKey and
+// the grants, each once. It returns the log index and the time floor of that state.
+func LoadGrants(store kv.SizedReader, target *index.Index) (appliedIndex uint64, floor model.Time, err error) {
+	l := loader{newView(store, nil, nil)}
 	var progress wire.StoredProgress
 	l.getValue(ProgressKey, &progress)
+	l.Summary = &Summary{Index: progress.Index, Floor: model.Time(progress.FloorUnixNanos)}
 	target.Reserve(index.Size{GrantCount: progress.GrantCountHint, ChainCount: progress.ChainCountHint})
 	l.loadGrants(store, target)
+	return l.Summary.Index, l.Summary.Floor, l.err
+}
+
+// CompleteCheckIndex follows LoadGrants. It adds the rest of the state in store, whose summary is given, to target.
+func CompleteCheckIndex(store kv.Reader, summary *Summary, target *index.Index) error {
+	l := loader{newView(store, nil, summary)}
 	l.loadGlobalState(target)
 	return l.err
 }
@@ -91,7 +99,7 @@ type loadRange struct {
 // loadGrants scans and decodes ranges of grants on all cores. The ranges enter
 // the index in order, so scheduling affects no result.
 // journal/decisions/restart.md has the measurements.
-func (l loader) loadGrants(store kv.Store, target *index.Index) {
+func (l loader) loadGrants(store kv.SizedReader, target *index.Index) {
 	ranges := make(chan loadRange)
 	loaders := make([]loader, min(runtime.GOMAXPROCS(0), maxLoaderCount))
 	var group sync.WaitGroup
@@ -119,7 +127,7 @@ func (l loader) loadGrants(store kv.Store, target *index.Index) {
 
 // splitGrants calls visit with the ascending ends of ranges of at most about
 // loadRangeSize that cover all grants. It bisects by log index.
-func (l loader) splitGrants(store kv.Store, visit func(upper []byte)) {
+func (l loader) splitGrants(store kv.SizedReader, visit func(upper []byte)) {
 	// Every estimate starts at the first grant, so that a difference of two has no
 	// share of the partly covered blocks, of which each level of the store has two.
 	estimateSizeBelow := func(key []byte) uint64 {

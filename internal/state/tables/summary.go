@@ -95,7 +95,7 @@ func (t *Transaction) StartHistory() {
 	t.Summary.historyID = binary.BigEndian.Uint64(t.Summary.Hash[:])
 }
 
-// putProgress stores the summary, and the size of the check index for the next LoadCheckIndex.
+// putProgress stores the summary, and the size of the check index for the next LoadGrants.
 func (t *Transaction) putProgress() {
 	progress, size := t.Summary.EncodeProgress(), t.index.GetSize()
 	progress.GrantCountHint, progress.ChainCountHint = size.GrantCount, size.ChainCount

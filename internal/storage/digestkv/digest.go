@@ -68,17 +68,29 @@ func (c *contents) raiseMaxKey(key []byte) {
 	}
 }
 
-// scanContents reads all covered keys, on up to workerCount goroutines.
-func scanContents(reader kv.Reader, splitKeys [][]byte, workerCount int) (total contents, err error) {
-	ranges := listCoveredRanges(keyRange{}, splitKeys)
+func (c *contents) addItem(key, value []byte) {
+	c.digest += hashItem(key, value)
+	c.raiseMaxKey(key)
+}
+
+func (c *contents) addContents(other *contents) {
+	c.digest += other.digest
+	for _, key := range &other.maxKeys {
+		if key != nil {
+			c.raiseMaxKey(key)
+		}
+	}
+}
+
+// scanContents reads the covered keys in ranges, on up to workerCount goroutines.
+func scanContents(reader kv.Reader, ranges []keyRange, workerCount int) (total contents, err error) {
 	parts := make([]contents, workerCount)
 	var group errgroup.Group
 	for worker := range parts {
 		part := &parts[worker]
 		addItem := func(key, value []byte) bool {
 			if isCovered(key) {
-				part.digest += hashItem(key, value)
-				part.raiseMaxKey(key)
+				part.addItem(key, value)
 			}
 			return true
 		}
@@ -91,12 +103,7 @@ func scanContents(reader kv.Reader, splitKeys [][]byte, workerCount int) (total 
 	}
 	err = group.Wait()
 	for worker := range parts {
-		total.digest += parts[worker].digest
-		for _, key := range &parts[worker].maxKeys {
-			if key != nil {
-				total.raiseMaxKey(key)
-			}
-		}
+		total.addContents(&parts[worker])
 	}
 	return total, err
 }
@@ -124,7 +131,7 @@ func encodeDigest(digest uint64) []byte { return binary.BigEndian.AppendUint64(n
 
 // VerifyDigest returns kv.ErrCorrupt unless an immutable state matches its digest. It makes one call of reader at a time.
 func VerifyDigest(reader kv.Reader) error {
-	scanned, err := scanContents(reader, nil, 1)
+	scanned, err := scanContents(reader, listCoveredRanges(keyRange{}, nil), 1)
 	if err == nil {
 		_, err = compareDigest(reader, scanned.digest)
 	}
@@ -136,19 +143,32 @@ const maxWorkerCount = 8
 
 // OpenStore verifies the state in base, and returns a store that maintains its digest and through
 // which all later writes must go. Only one batch may be in use at a time. After an error, base remains open.
-func OpenStore(base kv.Store) (kv.Store, error) {
-	splitKeys, err := tables.ListGrantSplitKeys(base)
-	if err != nil {
-		return nil, err
-	}
+//
+// grantScan may be nil. If it has read all grants, they are not read again, and the verification covers what it has passed on.
+func OpenStore(base kv.Store, grantScan *GrantScan) (_ kv.Store, err error) {
 	s := &store{Store: base}
-	if s.contents, err = scanContents(base, splitKeys, min(runtime.GOMAXPROCS(0), maxWorkerCount, len(splitKeys))); err != nil {
+	if grantScan.isComplete() {
+		ranges := slices.Concat(listCoveredRanges(keyRange{upper: grantRange.lower}, nil), listCoveredRanges(keyRange{lower: grantRange.upper}, nil))
+		s.contents, err = scanContents(base, ranges, min(runtime.GOMAXPROCS(0), maxWorkerCount))
+		s.addContents(&grantScan.contents)
+	} else {
+		s.contents, err = scanAllContents(base)
+	}
+	if err != nil {
 		return nil, err
 	}
 	if s.isDigestStored, err = compareDigest(base, s.digest); err != nil {
 		return nil, err
 	}
 	return s, nil
+}
+
+func scanAllContents(base kv.Store) (contents, error) {
+	splitKeys, err := tables.ListGrantSplitKeys(base)
+	if err != nil {
+		return contents{}, err
+	}
+	return scanContents(base, listCoveredRanges(keyRange{}, splitKeys), min(runtime.GOMAXPROCS(0), maxWorkerCount, len(splitKeys)))
 }
 
 // LoadDigest returns the digest that is stored in reader, or 0 if there is none.

@@ -16,7 +16,7 @@ import (
 func openTestStores(t *testing.T) (base, store kv.Store) {
 	base, err := memorykv.NewVolume().Open("a", kv.ProfileState)
 	testutil.RequireNoError(t, err)
-	store, err = OpenStore(base)
+	store, err = OpenStore(base, nil)
 	testutil.RequireNoError(t, err)
 	return base, store
 }
@@ -67,7 +67,7 @@ func TestIncrementalDigestEqualsAScan(t *testing.T) {
 		}
 		err := VerifyDigest(base)
 		if err == nil && random.IntN(10) == 0 {
-			store, err = OpenStore(base)
+			store, err = OpenStore(base, nil)
 		}
 		testutil.RequireNoError(t, err)
 	}
@@ -93,7 +93,7 @@ func TestChangeThatBypassesTheDigestIsCorruption(t *testing.T) {
 			batch.Set([]byte("g2"), []byte("allowed"))
 		})
 		commitChange(t, base, damage)
-		if _, err := OpenStore(base); !errors.Is(err, kv.ErrCorrupt) || !errors.Is(VerifyDigest(base), kv.ErrCorrupt) {
+		if _, err := OpenStore(base, nil); !errors.Is(err, kv.ErrCorrupt) || !errors.Is(VerifyDigest(base), kv.ErrCorrupt) {
 			t.Errorf("%s: OpenStore returned %v and VerifyDigest %v, expected kv.ErrCorrupt", name, err, VerifyDigest(base))
 		}
 	}

@@ -39,7 +39,7 @@ func reclaimGrants(t *testing.T, format1Count int, bucketSize uint64) (storedCou
 	f := statetest.NewFormat1Fixture(t)
 	base := &estimatingStore{Store: f.Store, bucketSize: bucketSize}
 	var err error
-	f.Store, err = OpenStore(base)
+	f.Store, err = OpenStore(base, nil)
 	testutil.RequireNoError(t, err)
 	f.ReopenMachine(state.Options{ReclaimBudget: 3})
 	for number := range 200 {

@@ -1,32 +1,37 @@
 package pebblekv
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"regexp"
 	"slices"
 	"strings"
 	"sync/atomic"
-	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
 	"polaris.example/grantd/internal/base/background"
+	"polaris.example/grantd/internal/state/keyspace"
 	"polaris.example/grantd/internal/state/kv"
 	"polaris.example/grantd/internal/wire/frame"
 )
 
 // An image is the files of a checkpoint. Each is a frame with its name, frames
 // with its contents, and an empty frame. An empty name ends the image.
+// Each table is first announced as an empty file, so that the receiver can open the database before the tables arrive.
 const (
 	imageChunkSize    = 256 << 10
 	maxFileNameSize   = 128
 	maxImageFileCount = 1 << 20
+	// unpacedBurstSize lets an export make up for the time in which it had no core.
+	unpacedBurstSize = 16 * imageChunkSize
 	// importSyncSize spreads the writeback of an import, which would otherwise delay the log's syncs.
 	importSyncSize = 1 << 20
 )
@@ -66,41 +71,77 @@ func (s *store) writeImage(writer io.Writer, directory string, verify func(kv.Re
 	if err != nil {
 		return err
 	}
-	var isSent atomic.Bool
-	var inspection errgroup.Group
-	inspection.Go(func() error {
-		return s.recordFileError(s.inspectDatabase(directory, func(db *pebble.DB) error {
-			if verify == nil {
-				return nil
-			}
-			return verify(&pacedReader{db: db, pacer: background.Pacer{IsUrgent: isSent.Load}})
-		}))
-	})
-	err = s.writeFiles(writer, directory, names)
-	isSent.Store(true)
-	if err := errors.Join(err, inspection.Wait()); err != nil {
+	var sendErr error
+	inspectionErr := s.recordFileError(s.inspectDatabase(directory, func(db *pebble.DB) error {
+		if err := sortImageFiles(db, names); err != nil {
+			return err
+		}
+		var isSent atomic.Bool
+		var verification errgroup.Group
+		if verify != nil {
+			verification.Go(func() error { return verify(&pacedReader{db: db, pacer: background.Pacer{IsUrgent: isSent.Load}}) })
+		}
+		sendErr = s.writeFiles(writer, directory, names)
+		isSent.Store(true)
+		return verification.Wait()
+	}))
+	if err := errors.Join(sendErr, inspectionErr); err != nil {
 		return err
 	}
 	return frame.Write(writer, nil)
 }
 
+// sortImageFiles puts first what the receiver needs to build its check index: the files that are no tables,
+// the tables with the state's progress, and then those with grants, by their first key.
+func sortImageFiles(db *pebble.DB, names []string) error {
+	levels, err := db.SSTables()
+	sortKeys := map[string]string{}
+	for _, info := range slices.Concat(levels...) {
+		hasPrefix := func(prefix byte) bool {
+			return bytes.Compare(info.Smallest.UserKey, []byte{prefix + 1}) < 0 && bytes.Compare(info.Largest.UserKey, []byte{prefix}) >= 0
+		}
+		rank := "3"
+		if hasPrefix(keyspace.PrefixMetadata) {
+			rank = "1"
+		} else if hasPrefix(keyspace.PrefixGrant) {
+			rank = "2"
+		}
+		sortKeys[info.BackingSSTNum.String()+tableSuffix] = rank + string(info.Smallest.UserKey)
+	}
+	slices.SortFunc(names, func(a, b string) int { return cmp.Or(cmp.Compare(sortKeys[a], sortKeys[b]), cmp.Compare(a, b)) })
+	return err
+}
+
 func (s *store) writeFiles(writer io.Writer, directory string, names []string) error {
 	v := s.volume
-	slices.Sort(names)
+	for _, name := range names {
+		if !strings.HasSuffix(name, tableSuffix) {
+			continue
+		}
+		if _, err := writer.Write(frame.Append(frame.Append(nil, []byte(name)), nil)); err != nil {
+			return err
+		}
+	}
 	buffer := make([]byte, imageChunkSize)
+	var isUnpaced bool
+	pacer := &background.Pacer{IsUrgent: func() bool { return isUnpaced }}
+	waitForTurn := func(size int) error {
+		isUnpaced = v.unpacedLimiter.AllowN(time.Now(), size)
+		pacer.YieldIfDue()
+		return v.exportLimiter.WaitN(context.Background(), size)
+	}
 	for _, name := range names {
 		if err := frame.Write(writer, []byte(name)); err != nil {
 			return err
 		}
-		if err := s.writeFile(writer, v.options.FS.PathJoin(directory, name), buffer); err != nil {
+		if err := s.writeFile(writer, v.options.FS.PathJoin(directory, name), buffer, waitForTurn); err != nil {
 			return fmt.Errorf("export file %s: %w", name, err)
 		}
 	}
 	return nil
 }
 
-func (s *store) writeFile(writer io.Writer, path string, buffer []byte) error {
-	v := s.volume
+func (s *store) writeFile(writer io.Writer, path string, buffer []byte, waitForTurn func(size int) error) error {
 	file, err := s.files.Open(path, vfs.SequentialReadsOption)
 	if err != nil {
 		return err
@@ -120,85 +161,10 @@ func (s *store) writeFile(writer io.Writer, path string, buffer []byte) error {
 		if err := verifier.verifyChunk(buffer[:size]); err != nil {
 			return err
 		}
-		if err := v.exportLimiter.WaitN(context.Background(), size); err != nil {
+		if err := waitForTurn(size); err != nil {
 			return err
 		}
 		if err := frame.Write(writer, buffer[:size]); err != nil || size == 0 {
-			return err
-		}
-	}
-}
-
-// Import implements kv.Volume.
-func (v *Volume) Import(name string, reader io.Reader) error {
-	if err := v.checkAbsent(name); err != nil {
-		return err
-	}
-	path := v.newTemporaryPath()
-	err := v.readImage(reader, path)
-	if err == nil {
-		err = v.renameDurably(path, v.getPath(name))
-	}
-	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
-		err = fmt.Errorf("%w: %w", kv.ErrNoSpace, err)
-	}
-	if err != nil {
-		return errors.Join(fmt.Errorf("import store %q: %w", name, err), v.options.FS.RemoveAll(path))
-	}
-	return nil
-}
-
-func (v *Volume) checkAbsent(name string) error {
-	v.mutex.Lock()
-	defer v.mutex.Unlock()
-	if err := v.checkUnused(name); err != nil {
-		return err
-	}
-	if _, err := v.options.FS.Stat(v.getPath(name)); !errors.Is(err, fs.ErrNotExist) {
-		return errors.Join(fmt.Errorf("store %q already exists", name), err)
-	}
-	return nil
-}
-
-func (v *Volume) readImage(reader io.Reader, directory string) error {
-	if err := v.options.FS.MkdirAll(directory, 0o700); err != nil {
-		return err
-	}
-	buffer := make([]byte, imageChunkSize)
-	for range maxImageFileCount {
-		name, err := frame.Read(reader, nil, maxFileNameSize)
-		if err != nil {
-			return err
-		}
-		if len(name) == 0 {
-			return v.syncDirectory(directory)
-		}
-		if !fileNamePattern.Match(name) {
-			return fmt.Errorf("file name %q is not that of a database file", name)
-		}
-		if err := v.readFile(reader, v.options.FS.PathJoin(directory, string(name)), buffer); err != nil {
-			return err
-		}
-	}
-	return fmt.Errorf("image has more than %d files", maxImageFileCount)
-}
-
-func (v *Volume) readFile(reader io.Reader, path string, buffer []byte) (err error) {
-	file, err := v.options.FS.Create(path, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: importSyncSize})
-	defer func() { err = errors.Join(err, file.Close()) }()
-	for {
-		chunk, err := frame.Read(reader, buffer, imageChunkSize)
-		if err != nil {
-			return err
-		}
-		if len(chunk) == 0 {
-			return file.Sync()
-		}
-		if _, err := file.Write(chunk); err != nil {
 			return err
 		}
 	}

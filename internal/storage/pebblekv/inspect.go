@@ -26,9 +26,7 @@ func (s *store) inspectDatabase(directory string, read func(*pebble.DB) error) e
 	if err := s.verifyManifest(directory); err != nil {
 		return err
 	}
-	options := s.newPebbleOptions()
-	options.ReadOnly, options.DisableTableStats, options.CacheSize = true, true, inspectionCacheSize
-	db, err := pebble.Open(directory, options)
+	db, err := pebble.Open(directory, s.newInspectionOptions())
 	if err != nil {
 		return err
 	}
@@ -36,6 +34,29 @@ func (s *store) inspectDatabase(directory string, read func(*pebble.DB) error) e
 		err = read(db)
 	}
 	return errors.Join(err, db.Close())
+}
+
+func (s *store) newInspectionOptions() *pebble.Options {
+	options := s.newPebbleOptions()
+	options.ReadOnly, options.DisableTableStats, options.CacheSize = true, true, inspectionCacheSize
+	return options
+}
+
+// databaseReader is a kv.SizedReader of a read-only database.
+type databaseReader struct{ db *pebble.DB }
+
+func (r databaseReader) Get(key []byte) ([]byte, bool, error) { return getValue(r.db, key) }
+
+func (r databaseReader) Scan(lower, upper []byte, visit func(key, value []byte) bool) error {
+	return scanRange(r.db, lower, upper, false, visit)
+}
+
+func (r databaseReader) ScanReverse(lower, upper []byte, visit func(key, value []byte) bool) error {
+	return scanRange(r.db, lower, upper, true, visit)
+}
+
+func (r databaseReader) EstimateSize(lower, upper []byte) (uint64, error) {
+	return r.db.EstimateDiskUsage(lower, upper)
 }
 
 // verifyManifest requires the first two records. Pebble takes a damaged record for the end of the file,

@@ -88,6 +88,15 @@ func (fs *checksumFS) RemoveAll(directory string) error {
 	return fs.FS.RemoveAll(directory)
 }
 
+// renameDirectory follows a rename of fs.directory. No file may be open.
+func (fs *checksumFS) renameDirectory(directory string) *checksumFS {
+	renamed := &checksumFS{FS: fs.FS, directory: directory}
+	for path, checksums := range fs.checksumsByPath.Range {
+		renamed.checksumsByPath.Store(fs.PathJoin(directory, fs.PathBase(path.(string))), checksums)
+	}
+	return renamed
+}
+
 func countPages(size int) int { return (size + pageSize - 1) / pageSize }
 
 // checksumWriter is a new table, which Pebble writes sequentially and closes before it reads it.

@@ -49,7 +49,8 @@ type Options struct {
 	FS vfs.FS
 	// CoreCount sizes the memtables and the cache of a state store, and is raised to 2. It is below a replica's GOMAXPROCS.
 	CoreCount int
-	// ExportBytesPerSecond limits all exports together. The default is 50 MB/s for each core.
+	// ExportBytesPerSecond limits all exports together. The default is 100 MB/s for each core.
+	// Above half of the limit, an export yields to the threads that answer calls.
 	ExportBytesPerSecond int
 	// OnFatal is called when the disk has failed; the default exits with status 1.
 	// If it returns, the goroutine that met the failure blocks forever.
@@ -58,16 +59,20 @@ type Options struct {
 
 // Volume is a locked directory of stores.
 type Volume struct {
-	directory      string
-	options        Options
-	exportLimiter  *rate.Limiter
+	directory     string
+	options       Options
+	exportLimiter *rate.Limiter
+	// unpacedLimiter counts the exported bytes that no pause follows.
+	unpacedLimiter *rate.Limiter
 	temporaryCount atomic.Uint64
 
 	mutex sync.Mutex
 	// stores holds each store from Open until its last reference is released.
 	stores map[string]*store
-	closed bool
-	lock   io.Closer // released once closed is set and stores is empty
+	// importedFiles has the checksums of the last imported store, until that is opened.
+	importedFiles *checksumFS
+	closed        bool
+	lock          io.Closer // released once closed is set and stores is empty
 }
 
 // OpenVolume creates directory if necessary and locks it against other processes.
@@ -82,9 +87,11 @@ func OpenVolume(directory string, options Options) (*Volume, error) {
 		options.OnFatal = func(error) { os.Exit(1) }
 	}
 	options.CoreCount = max(options.CoreCount, 2)
+	exportLimit := rate.Limit(cmp.Or(options.ExportBytesPerSecond, 100e6*options.CoreCount))
 	v := &Volume{
 		directory: directory, options: options, stores: map[string]*store{},
-		exportLimiter: rate.NewLimiter(rate.Limit(cmp.Or(options.ExportBytesPerSecond, 50e6*options.CoreCount)), imageChunkSize),
+		exportLimiter:  rate.NewLimiter(exportLimit, imageChunkSize),
+		unpacedLimiter: rate.NewLimiter(exportLimit/2, unpacedBurstSize),
 	}
 	err := v.createDirectory(directory)
 	if err != nil {
@@ -153,18 +160,30 @@ func (v *Volume) checkUnused(name string) error {
 
 // Open implements kv.Volume.
 func (v *Volume) Open(name string, profile kv.Profile) (kv.Store, error) {
+	return v.openStore(name, profile, func(kv.SizedReader) {})
+}
+
+// OpenWithPreview implements kv.PreviewVolume.
+func (v *Volume) OpenWithPreview(name string, preview func(kv.SizedReader)) (kv.Store, error) {
+	return v.openStore(name, kv.ProfileState, preview)
+}
+
+func (v *Volume) openStore(name string, profile kv.Profile, preview func(kv.SizedReader)) (kv.Store, error) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	if err := v.checkUnused(name); err != nil {
 		return nil, err
 	}
 	s := &store{volume: v, name: name, profile: profile, referenceCount: 1, files: &checksumFS{FS: v.options.FS, directory: v.getPath(name)}}
+	if v.importedFiles != nil && v.importedFiles.directory == s.files.directory {
+		s.files, v.importedFiles = v.importedFiles, nil
+	}
 	_, err := v.options.FS.Stat(v.getPath(name))
 	if errors.Is(err, fs.ErrNotExist) {
 		err = s.createDatabase()
 	}
 	if err == nil {
-		err = s.openDatabase()
+		err = s.openDatabase(preview)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("open store %q: %w", v.getPath(name), err)
@@ -189,12 +208,18 @@ func (s *store) createDatabase() error {
 	return errors.Join(err, v.options.FS.RemoveAll(path))
 }
 
-func (s *store) openDatabase() (err error) {
+func (s *store) openDatabase(preview func(kv.SizedReader)) (err error) {
 	v := s.volume
 	if _, err := v.options.FS.Stat(v.getPath(s.name, corruptFileName)); err == nil {
 		return fmt.Errorf("%w: an earlier read failed its checksum", kv.ErrCorrupt)
 	}
-	if err = s.inspectDatabase(v.getPath(s.name), func(*pebble.DB) error { return nil }); err == nil {
+	err = s.inspectDatabase(v.getPath(s.name), func(db *pebble.DB) error {
+		if preview(databaseReader{db}); s.corrupt.Load() {
+			return errors.New("a read failed its checksum")
+		}
+		return nil
+	})
+	if err == nil {
 		options := s.newPebbleOptions()
 		options.ErrorIfNotExists = true
 		s.db, err = pebble.Open(v.getPath(s.name), options)

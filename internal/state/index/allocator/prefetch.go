@@ -42,6 +42,9 @@ func (q *PrefetchQueue) AddRange(address unsafe.Pointer, size uintptr) {
 
 // IssuePrefetches empties the queue.
 func (q *PrefetchQueue) IssuePrefetches() {
+	if q == nil {
+		return
+	}
 	prefetchAddresses(q.addresses[:min(q.lineCount, maxQueuedLineCount)])
 	q.lineCount = 0
 }
