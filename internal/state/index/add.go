@@ -104,14 +104,15 @@ func insertIDs(x *Index, queue *allocator.PrefetchQueue, group []addition) {
 		}
 	}
 	queue.IssuePrefetches()
-	storedCount := 0
+	// The next stage reads the cache line of x.lastSequence, so that is written once.
+	storedCount, lastSequence := 0, x.lastSequence
 	for position := range group {
 		added := &group[position]
 		grant := x.arena.getGrant(added.grant)
-		if grant.sequence <= x.lastSequence {
+		if grant.sequence <= lastSequence {
 			panic(fmt.Sprintf("index: %v is added out of ID order", grant.getID()))
 		}
-		x.lastSequence = grant.sequence
+		lastSequence = grant.sequence
 		if !added.parent.IsZero() && !linkDependencies(x, grant, added) {
 			// Reclaim frees the block, because its names belong to another stage.
 			x.droppedGrants, added.isDropped = append(x.droppedGrants, added.grant), true
@@ -120,6 +121,7 @@ func insertIDs(x *Index, queue *allocator.PrefetchQueue, group []addition) {
 		x.grants.entries.insertEntry(added.idHash, added.grant)
 		storedCount++
 	}
+	x.lastSequence = lastSequence
 	x.grantCount.Add(int64(storedCount))
 }
 
