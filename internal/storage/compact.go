@@ -8,15 +8,12 @@ import (
 const (
 	// flushSpacing is in calls of Compact, of which a replica makes one a second.
 	flushSpacing = 8
-	// maxPinnedTailCount bounds a pinned log, as a multiple of the tail. At 25,000 writes/s
-	// that is over a minute for a small state, and ten minutes at 30M grants.
-	maxPinnedTailCount = 8
 	// NoPin is the argument of PinLog that ends a pin.
 	NoPin = math.MaxUint64
 )
 
-// PinLog makes Compact retain the entries after index, for a replica that will need them once it has caught up
-// to there. If they exceed maxPinnedTailCount times the tail, Compact drops the oldest nevertheless. It replaces the previous pin.
+// PinLog makes Compact retain the entries after index, for a replica that will need them once it has caught up to there.
+// Compact drops the oldest nevertheless if they exceed Options.MaxPinnedTailCount. PinLog replaces the previous pin.
 func (d *Disk) PinLog(index uint64) { d.pinnedIndex.Store(index) }
 
 // Compact flushes the state once Options.FlushSize of log has been applied, and
@@ -57,7 +54,7 @@ func (d *Disk) truncateLog(maxIndex, pinnedIndex, tailSize uint64) error {
 	maxIndex = max(oldBase.index, maxIndex)
 	d.index.dropPrefix(max(
 		min(d.index.findTailBase(maxIndex, tailSize), pinnedIndex),
-		d.index.findTailBase(maxIndex, maxPinnedTailCount*tailSize),
+		d.index.findTailBase(maxIndex, d.options.MaxPinnedTailCount*tailSize),
 	))
 	base := d.index.base
 	d.mutex.Unlock()

@@ -50,6 +50,9 @@ type Options struct {
 	// TailSizePerGrant raises TailSize for a large state, which takes a replica longer to
 	// load at a restart. The default is 16 if TailSize has its default, and otherwise 0.
 	TailSizePerGrant uint64
+	// MaxPinnedTailCount bounds a pinned log, as a multiple of the tail. The default is 8 if TailSize has its default, and
+	// otherwise 1. At 25,000 writes/s that is over a minute for a small state, and about ten minutes at 30M grants.
+	MaxPinnedTailCount uint64
 	// CacheSize is how much of the newest log stays in memory. The default is 16 MiB.
 	CacheSize uint64
 }
@@ -65,7 +68,9 @@ func (o *Options) setDefaults() {
 	o.FlushSize = cmp.Or(o.FlushSize, 2<<20)
 	if o.TailSize == 0 {
 		o.TailSize, o.TailSizePerGrant = 64<<20, cmp.Or(o.TailSizePerGrant, 16)
+		o.MaxPinnedTailCount = cmp.Or(o.MaxPinnedTailCount, 8)
 	}
+	o.MaxPinnedTailCount = max(o.MaxPinnedTailCount, 1)
 	o.CacheSize = cmp.Or(o.CacheSize, 16<<20)
 }
 

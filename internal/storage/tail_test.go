@@ -34,7 +34,11 @@ func TestCompactKeepsTheEntriesAfterMaxIndex(t *testing.T) {
 
 func TestPinRetainsABoundedLogUntilItEnds(t *testing.T) {
 	const pinnedIndex, tailEntryCount, maxEntryCount = 10, 3, 24
-	disk := createHistory(t, memorykv.NewVolume(), 20, 1)
+	options := smallOptions
+	options.MaxPinnedTailCount = maxEntryCount / tailEntryCount
+	disk := openDisk(t, memorykv.NewVolume(), options)
+	commitEntries(t, disk, newFoundingEntry())
+	commitEntries(t, disk, newTicks(2, 20, 1)...)
 	compactLog := func() (firstIndex uint64) {
 		testutil.RequireNoError(t, disk.Compact(math.MaxUint64))
 		firstIndex, err := disk.FirstIndex()

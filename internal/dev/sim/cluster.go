@@ -60,6 +60,8 @@ type Options struct {
 	CallersMayFreeze bool
 	// RetainLog keeps the production log size. Otherwise the log is tiny, so that transfers are frequent.
 	RetainLog bool
+	// MaxPinnedTailCount lets a lagging replica pin that multiple of a tiny log, which otherwise cannot grow.
+	MaxPinnedTailCount uint64
 	// MarkBeyondRestore and MaxFloorAge are saved_mark_beyond_restore and max_unconfirmed_outage.
 	MarkBeyondRestore bool
 	MaxFloorAge       time.Duration

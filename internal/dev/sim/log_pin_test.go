@@ -25,7 +25,7 @@ func (m *machine) countLogEntries() uint64 {
 }
 
 func TestRejoinNeedsOneImageAlthoughWritesExceedTheTailDuringItsInstallation(t *testing.T) {
-	s := newScenario(t, Options{Seed: 1})
+	s := newScenario(t, Options{Seed: 1, MaxPinnedTailCount: 8})
 	rejoined, target := s.getMachine("c1"), s.requireGrant(s.getLeader(), time.Hour)
 	s.fillLog(target, 50)
 	rejoined.replaceDisk(memorykv.NewVolume())
@@ -39,7 +39,7 @@ func TestRejoinNeedsOneImageAlthoughWritesExceedTheTailDuringItsInstallation(t *
 }
 
 func TestStuckReceiverPinsABoundedLogAndNoneOnATightDisk(t *testing.T) {
-	s := newScenario(t, Options{Seed: 1, CheckReplicaCount: 2})
+	s := newScenario(t, Options{Seed: 1, MaxPinnedTailCount: 8, CheckReplicaCount: 2})
 	stuck, voter, target := s.getMachine("c1"), s.getMachine("a1"), s.requireGrant(s.getLeader(), time.Hour)
 	s.fillLog(target, 200)
 	// A flush, and with it a truncation, follows as much log as the tail has.

@@ -98,6 +98,7 @@ func (m *machine) startProcess() {
 	}
 	if !c.options.RetainLog {
 		options.FlushSize, options.TailSize, options.CacheSize = 8<<10, 8<<10, 4<<10
+		options.MaxPinnedTailCount = c.options.MaxPinnedTailCount
 		options.State.FeedLogSize = 4 << 10
 	}
 	disk, err := storage.Open(m.volume, options)

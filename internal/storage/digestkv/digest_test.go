@@ -98,3 +98,34 @@ func TestChangeThatBypassesTheDigestIsCorruption(t *testing.T) {
 		}
 	}
 }
+
+func TestGrantScanReplacesTheScanOfTheStoreOnlyIfItHasReadEachGrantOnce(t *testing.T) {
+	base, written := openTestStores(t)
+	commitChange(t, written, func(batch kv.Batch) {
+		for _, key := range []string{"a", "g1", "g2", "g3", "v"} {
+			batch.Set([]byte(key), []byte(key))
+		}
+	})
+	expectedDigest := written.(*store).digest
+	for _, test := range []struct {
+		ranges     [][2]string
+		lastKey    string
+		isComplete bool
+	}{
+		{ranges: [][2]string{{"g2", "h"}, {"a", "z"}, {"g", "g2"}}, isComplete: true},
+		{ranges: [][2]string{{"g", "g2"}, {"g3", "h"}}},
+		{ranges: [][2]string{{"g", "g3"}, {"g2", "h"}}},
+		{ranges: [][2]string{{"g", "g3"}}},
+		{ranges: [][2]string{{"g", "h"}}, lastKey: "g2"},
+	} {
+		scan := &GrantScan{SizedReader: base}
+		for _, r := range test.ranges {
+			testutil.RequireNoError(t, scan.Scan([]byte(r[0]), []byte(r[1]), func(key, _ []byte) bool { return string(key) != test.lastKey }))
+		}
+		reopened, err := OpenStore(base, scan)
+		testutil.RequireNoError(t, err)
+		if digest := reopened.(*store).digest; scan.isComplete() != test.isComplete || digest != expectedDigest {
+			t.Errorf("%+v: isComplete is %t and the digest %x, expected digest %x", test, scan.isComplete(), digest, expectedDigest)
+		}
+	}
+}
