@@ -127,8 +127,10 @@ func TestImageThatEndsOrIsDamagedDuringThePreviewLeavesNothing(t *testing.T) {
 
 func TestPreviewedStateThatDiffersFromItsDigestIsNeitherOpenedNorInstalled(t *testing.T) {
 	for name, damage := range map[string]func(batch kv.Batch, key, value []byte){
-		"lost grant":        func(batch kv.Batch, key, _ []byte) { batch.Delete(key) },
-		"changed grant":     func(batch kv.Batch, key, value []byte) { batch.Set(key, bytes.Replace(value, []byte("read"), []byte("root"), 1)) },
+		"lost grant": func(batch kv.Batch, key, _ []byte) { batch.Delete(key) },
+		"changed grant": func(batch kv.Batch, key, value []byte) {
+			batch.Set(key, bytes.Replace(value, []byte("read"), []byte("root"), 1))
+		},
 		"undecodable grant": func(batch kv.Batch, key, _ []byte) { batch.Set(key, []byte{0xff}) },
 		"key below grants":  func(batch kv.Batch, _, _ []byte) { batch.Set([]byte{keyspace.PrefixGrant - 1}, nil) },
 		"key above grants":  func(batch kv.Batch, _, _ []byte) { batch.Set([]byte{keyspace.PrefixGrant + 1}, nil) },

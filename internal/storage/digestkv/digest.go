@@ -148,7 +148,10 @@ const maxWorkerCount = 8
 func OpenStore(base kv.Store, grantScan *GrantScan) (_ kv.Store, err error) {
 	s := &store{Store: base}
 	if grantScan.isComplete() {
-		ranges := slices.Concat(listCoveredRanges(keyRange{upper: grantRange.lower}, nil), listCoveredRanges(keyRange{lower: grantRange.upper}, nil))
+		ranges := slices.Concat(
+			listCoveredRanges(keyRange{upper: grantRange.lower}, nil),
+			listCoveredRanges(keyRange{lower: grantRange.upper}, nil),
+		)
 		s.contents, err = scanContents(base, ranges, min(runtime.GOMAXPROCS(0), maxWorkerCount))
 		s.addContents(&grantScan.contents)
 	} else {
