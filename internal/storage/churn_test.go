@@ -22,6 +22,8 @@ import (
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/ops/daemon"
+	"polaris.example/grantd/internal/state"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/storage"
 	"polaris.example/grantd/internal/storage/pebblekv"
 	"polaris.example/grantd/internal/wire"
@@ -63,6 +65,7 @@ type churnDriver struct {
 	recentGrants []*pb.Grant
 	grantCount   int
 	previous     *wire.Proposal
+	lastResults  []state.Result
 }
 
 func newOperationID(now time.Time, random *rand.Rand) string {
@@ -136,6 +139,9 @@ func (d *churnDriver) commitWrites(writes []*wire.Proposal) time.Duration {
 	d.now = d.now.Add(churnEntryInterval)
 	nanos := d.now.UnixNano()
 	record := &wire.LogEntry{Proposals: writes, Clock: &wire.ClockRecord{EarliestUnixNanos: nanos, LatestUnixNanos: nanos}}
+	if d.disk.GetMachine().GetClusterFormat() >= migration.Format5 {
+		record.Capacity = wire.Capacity_CAPACITY_SPARE
+	}
 	for range 5 {
 		signature := make([]byte, 0, 64)
 		for len(signature) < cap(signature) {
@@ -152,6 +158,7 @@ func (d *churnDriver) commitWrites(writes []*wire.Proposal) time.Duration {
 	applied, err := d.disk.Apply(entries)
 	latency := time.Since(start)
 	testutil.RequireNoError(d, err)
+	d.lastResults = applied.Results
 	for position, result := range applied.Results {
 		if writes[position].Writes[0].GetGrant() != nil {
 			testutil.RequireEqual(d, "error of a grant", result.Writes[0].Error.GetMessage(), "")

@@ -11,6 +11,7 @@ import (
 type Database struct {
 	store            kv.Store
 	index            *feed.Index
+	reads            *readCache
 	purged           purgedGrants
 	workspace        *workspace
 	reclaimer        reclaimer
@@ -23,6 +24,7 @@ type Database struct {
 func OpenDatabase(store kv.Store, checkIndex *feed.Index, archive auditlog.Archive) (*Database, error) {
 	source := loader{newView(store, nil, nil)}
 	d := &Database{store: store, index: checkIndex, workspace: newWorkspace(), reclaimer: reclaimer{archive: archive}}
+	d.reads = newReadCache(store)
 	d.recentOperations = source.loadRecentOperations()
 	return d, source.err
 }

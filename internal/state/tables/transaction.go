@@ -71,7 +71,7 @@ type changeRank struct {
 func (d *Database) NewTransaction(summary *Summary) *Transaction {
 	d.workspace.reset()
 	t := &Transaction{
-		View:            newView(d.store, d.index, new(*summary)),
+		View:            newView(d.reads, d.index, new(*summary)),
 		workspace:       d.workspace,
 		database:        d,
 		batch:           d.store.NewBatch(),
@@ -180,7 +180,7 @@ func (t *Transaction) addChange(key, value []byte) *change {
 	return &t.changes[len(t.changes)-1]
 }
 
-// fillBatch adds the changes in key order. Pebble's memtable searches for a key
+// fillBatch adds the last change of each key, in key order. Pebble's memtable searches for a key
 // from the position of the previous one, so a run of adjacent keys skips the search.
 func (t *Transaction) fillBatch() {
 	t.ranks = t.ranks[:0]
@@ -198,8 +198,13 @@ func (t *Transaction) fillBatch() {
 		}
 		return cmp.Or(bytes.Compare(t.changes[a.position].key, t.changes[b.position].key), a.position-b.position)
 	})
-	for _, rank := range t.ranks {
-		if c := &t.changes[rank.position]; c.isDelete {
+	for position, rank := range t.ranks {
+		c := &t.changes[rank.position]
+		if later := t.ranks[position+1:]; len(later) > 0 && later[0].low == rank.low && bytes.Equal(t.changes[later[0].position].key, c.key) {
+			continue
+		}
+		t.database.reads.observeChange(c)
+		if c.isDelete {
 			t.batch.Delete(c.key)
 		} else {
 			t.batch.Set(c.key, c.value)

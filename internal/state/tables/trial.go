@@ -4,7 +4,7 @@ package tables
 // The trial's reads of the store see those changes. Its reads of the check index do not, because that cannot be rolled back.
 func (t *Transaction) RunTrial(run func(trial *Transaction)) {
 	trial := &Transaction{
-		View: newView(t.database.store, t.index.NewTrial(), new(*t.Summary)), workspace: newWorkspace(), database: t.database,
+		View: newView(t.database.reads, t.index.NewTrial(), new(*t.Summary)), workspace: newWorkspace(), database: t.database,
 		writerStepCount: t.writerStepCount, lacksClock: t.lacksClock,
 	}
 	trial.uncommitted, trial.outerUncommitted = trial.values, t.uncommitted
