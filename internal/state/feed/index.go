@@ -17,6 +17,7 @@ type unrecorded interface {
 	ListGroupsByExpiry(member string, expiresAt model.Time, at model.Horizon) []string
 	ListNamesWithUppercase() []string
 	GetLastReclaimedExpiry() model.Time
+	MayHaveDependents(id model.ID) bool
 	GetSize() index.Size
 	Reclaim(floor model.Time, budget int)
 }

@@ -156,6 +156,12 @@ func (x *Index) removeGrant(ref reference) {
 	x.arena.RecycleBlocks(&x.readers, recycleThreshold)
 }
 
+// MayHaveDependents is false only if id is a stored grant, and no grant that was added to x has had it as its parent.
+func (x *Index) MayHaveDependents(id model.ID) bool {
+	ref := x.grants.findID(id)
+	return ref == 0 || x.arena.getGrant(ref).hasFlag(flagMembership) || x.arena.getName(x.arena.getGrant(ref).subject).hasDelegated
+}
+
 // acquireGrant counts one more grant that depends on id. It returns 0 if id is not stored.
 func (x *Index) acquireGrant(id model.ID) reference {
 	ref := x.grants.findID(id)

@@ -4,6 +4,7 @@ import (
 	"polaris.example/grantd/internal/state/auditlog"
 	"polaris.example/grantd/internal/state/feed"
 	"polaris.example/grantd/internal/state/kv"
+	"polaris.example/grantd/internal/wire"
 )
 
 // Database is a store and its check index, with what one transaction leaves to the next.
@@ -16,6 +17,8 @@ type Database struct {
 	workspace        *workspace
 	reclaimer        reclaimer
 	recentOperations *recentOperations
+	// loadedIndex is the log index at which index was loaded.
+	loadedIndex uint64
 	// candidateSpellings is the cache of listCandidateSpellings.
 	candidateSpellings map[string][]string
 }
@@ -24,7 +27,9 @@ type Database struct {
 func OpenDatabase(store kv.Store, checkIndex *feed.Index, archive auditlog.Archive) (*Database, error) {
 	source := loader{newView(store, nil, nil)}
 	d := &Database{store: store, index: checkIndex, workspace: newWorkspace(), reclaimer: reclaimer{archive: archive}}
-	d.reads = newReadCache(store)
+	var progress wire.StoredProgress
+	source.getValue(ProgressKey, &progress)
+	d.reads, d.loadedIndex = newReadCache(store), progress.Index
 	d.recentOperations = source.loadRecentOperations()
 	return d, source.err
 }

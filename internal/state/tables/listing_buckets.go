@@ -7,7 +7,8 @@ import (
 )
 
 // bucketSet has, in ascending order, every bucket with a listing entry, and possibly some that have become empty.
-// It spares a query one seek for each. Replicas differ in the empty ones, so Apply scans instead. It is replaced, never modified.
+// It spares a query one seek for each. Replicas differ in the empty ones, so no result of Apply may depend on those.
+// It is replaced, never modified.
 type bucketSet []keyspace.Bucket
 
 func (s *bucketSet) addBucket(added keyspace.Bucket) {

@@ -24,6 +24,9 @@ const (
 	// An entry takes BasePurgeStepCount steps, and purgeStepsPerWrite more for each of its writes.
 	BasePurgeStepCount = 128
 	purgeStepsPerWrite = 2
+	// searchStepCount is the cost of finding that a record has no further dependent, which can take a seek in each bucket.
+	// With it, the steps of a grant and of its revocation pay for its purge.
+	searchStepCount = 3
 	// A revocation without a clock is scheduled by a stale floor. When the floor then jumps by more than
 	// maxFloorJump, purging pauses for PurgePause, so that the revocation is released and archived first.
 	maxFloorJump = model.RetryWindow / 2
@@ -36,6 +39,7 @@ type purgeProgress struct {
 	nextKey     []byte
 	pausedUntil model.Time
 	// stack is the path from the revocation that is being purged to the present record, and buckets those that existed at its start.
+	// With PurgeSkipsEmptyBuckets no result depends on buckets, and a new traversal leaves it nil.
 	stack   []*wire.StoredPurgeFrame
 	buckets []uint64
 	// deferrals is in ascending order.
@@ -97,11 +101,12 @@ type purger struct {
 // PurgeRevoked must precede the transaction's first entry, because scans do not see uncommitted keys.
 func (t *Transaction) PurgeRevoked(writeCount int) {
 	p, floor := purger{t, &t.Summary.purge, &t.database.purged}, t.Summary.Floor
-	for stepCount := BasePurgeStepCount + purgeStepsPerWrite*writeCount; stepCount > 0 && p.isDue(floor) && t.err == nil; stepCount-- {
+	for stepCount := BasePurgeStepCount + purgeStepsPerWrite*writeCount; stepCount > 0 && p.isDue(floor) && t.err == nil; {
 		if p.stack == nil {
 			p.dequeueRevocation()
+			stepCount--
 		} else {
-			p.advanceTraversal()
+			stepCount -= p.advanceTraversal()
 		}
 	}
 }
@@ -123,7 +128,7 @@ func (p purger) dequeueRevocation() {
 }
 
 func (p purger) pushFrame(frame *wire.StoredPurgeFrame) {
-	if p.stack == nil {
+	if p.stack == nil && !p.HasRule(migration.PurgeSkipsEmptyBuckets) {
 		for _, b := range p.Listings.ListSearchedBuckets(true) {
 			p.buckets = append(p.buckets, uint64(b))
 		}
@@ -142,27 +147,46 @@ func (p purger) visitRecord(id model.ID) {
 	}
 }
 
-// advanceTraversal reads one listing entry for the top frame, or ends that frame after its last bucket.
-func (p purger) advanceTraversal() {
+// advanceTraversal reads one listing entry for the top frame, or ends that frame after its last bucket. It returns its cost in steps.
+func (p purger) advanceTraversal() (stepCount int) {
 	last := len(p.stack) - 1
 	frame := proto.CloneOf(p.stack[last])
 	p.stack = append(p.stack[:last:last], frame)
-	if frame.SweepsGroups {
-		p.advanceGroupSweep(frame)
-		return
-	}
-	if frame.AssignedGroup != "" {
-		p.advanceAssignmentPurge(frame)
-		return
-	}
 	// The entries of a released bucket differ between replicas.
-	position, _ := slices.BinarySearch(p.buckets, max(frame.Bucket, uint64(p.Summary.getLastReleasedBucket())+1))
-	if position == len(p.buckets) {
-		p.popFrame()
-		return
+	firstBucket := max(keyspace.Bucket(frame.Bucket), p.Summary.getLastReleasedBucket()+1)
+	switch {
+	case frame.SweepsGroups:
+		p.advanceGroupSweep(frame)
+	case frame.AssignedGroup != "":
+		p.advanceAssignmentPurge(frame)
+	case p.HasRule(migration.PurgeSkipsEmptyBuckets):
+		visitBucket := func(b keyspace.Bucket) bool { return p.visitNextDependent(frame, b) }
+		if !p.mayHaveDependents(frame) || !slices.ContainsFunc(p.Summary.buckets.listBucketsAbove(firstBucket-1), visitBucket) {
+			p.popFrame()
+			return searchStepCount
+		}
+	default:
+		if position, _ := slices.BinarySearch(p.buckets, uint64(firstBucket)); position == len(p.buckets) {
+			p.popFrame()
+		} else {
+			p.visitNextDependent(frame, keyspace.Bucket(p.buckets[position]))
+		}
 	}
-	if frame.Bucket != p.buckets[position] {
-		frame.Bucket, frame.AfterKey = p.buckets[position], nil
+	return 1
+}
+
+// mayHaveDependents differs between replicas, and only spares searches that would find nothing.
+// The load of the check index skips ended dependents that can still be listed, so it says nothing about a record from before that load.
+func (p purger) mayHaveDependents(frame *wire.StoredPurgeFrame) bool {
+	id := entity.ParseOptionalID(frame.IdKey)
+	return frame.Grantee != "" || frame.MemberOf != "" || frame.IsEntitlement ||
+		id.GetIndex() <= p.database.loadedIndex || p.index.MayHaveDependents(id)
+}
+
+// visitNextDependent visits the frame's next listing entry in b. If there is none, it moves the frame past b and returns false.
+func (p purger) visitNextDependent(frame *wire.StoredPurgeFrame, b keyspace.Bucket) bool {
+	if frame.Bucket != uint64(b) {
+		frame.Bucket, frame.AfterKey = uint64(b), nil
 	}
 	id := entity.ParseOptionalID(frame.IdKey)
 	dependents := keyspace.NewListing(keyspace.ListingByParent, id.String())
@@ -171,10 +195,10 @@ func (p purger) advanceTraversal() {
 	} else if frame.MemberOf != "" {
 		dependents = keyspace.NewListing(keyspace.ListingByGroup, frame.MemberOf)
 	}
-	next := p.Listings.appendListedIDs(nil, keyspace.Bucket(frame.Bucket), dependents, entity.ParseOptionalID(frame.AfterKey), 1)
+	next := p.Listings.appendListedIDs(nil, b, dependents, entity.ParseOptionalID(frame.AfterKey), 1)
 	if len(next) == 0 || frame.Grantee != "" && next[0].Compare(id) > 0 {
 		frame.Bucket, frame.AfterKey = frame.Bucket+1, nil
-		return
+		return false
 	}
 	frame.AfterKey = next[0].AppendKey(nil)
 	if frame.MemberOf == "" {
@@ -182,6 +206,7 @@ func (p purger) advanceTraversal() {
 	} else if membership, exists := p.Grants.FindMembership(next[0]); exists && membership.MemberOf == frame.MemberOf {
 		p.pushFrame(&wire.StoredPurgeFrame{IdKey: frame.AfterKey})
 	}
+	return true
 }
 
 func (p purger) popFrame() {

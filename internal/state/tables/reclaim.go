@@ -10,8 +10,14 @@ import (
 	"polaris.example/grantd/internal/wire"
 )
 
-// SweepPeriod is how often, by the floor, the store is searched for something to delete.
-const SweepPeriod = time.Minute
+const (
+	// SweepPeriod is how often, by the floor, the store is searched for something to delete.
+	SweepPeriod = time.Minute
+	// quotaPausePerKey spaces the searches for empty quotas, so that they take about 1% of the time however many subjects delegate.
+	quotaPausePerKey = 200 * time.Microsecond
+	// writesPerReview new writes pay for the review of one subject's revocation, which can take a seek in each bucket.
+	writesPerReview = 8
+)
 
 // reclaimer deletes what no longer exists logically. Its fields are only a
 // position: after a restart it repeats some deletes.
@@ -26,10 +32,12 @@ type reclaimer struct {
 	// Likewise for expiries and audit records.
 	deletedExpiriesEnd model.Time
 	audit              auditlog.Trimmer
-	// The search for empty quotas continues from nextQuotaSubject at the floor nextQuotaSweep, also while revocations wait for review.
+	// The search for empty quotas continues from nextQuotaSubject, in every transaction from the floor nextQuotaSweep on.
 	nextQuotaSubject string
 	nextQuotaSweep   model.Time
-	deletion         bucketDeletion
+	// examinedQuotaCount is an upper bound for the present search.
+	examinedQuotaCount int
+	deletion           bucketDeletion
 }
 
 // ReclaimEnded deletes up to baseCount grants that no longer exist logically, and one for each of writeCount new writes.
@@ -44,6 +52,9 @@ func (r *reclaimer) advanceSweep(t sweeper, baseCount, writeCount int) {
 	floor, budget := t.Summary.Floor, baseCount+writeCount
 	t.index.Reclaim(floor, budget)
 	r.deleteAuditRecords(t, false)
+	if floor >= r.nextQuotaSweep {
+		r.advanceQuotaSweep(t, budget)
+	}
 	if floor < r.nextSweep {
 		return
 	}
@@ -57,12 +68,18 @@ func (r *reclaimer) advanceSweep(t sweeper, baseCount, writeCount int) {
 	if r.deleteGrants(t, reclaimable, newDeletionBudget(t, baseCount, writeCount)) {
 		return
 	}
-	if floor >= r.nextQuotaSweep {
-		r.nextQuotaSubject, r.nextQuotaSweep = t.deleteEmptyQuotas(r.nextQuotaSubject, budget), floor.Add(SweepPeriod)
-	}
-	if !t.reviewSubjectRevocation(reclaimable) {
+	if !t.reviewSubjectRevocations(reclaimable, 1+writeCount/writesPerReview) {
 		t.deleteImportKeys()
 		r.nextSweep = floor.Add(SweepPeriod)
+	}
+}
+
+func (r *reclaimer) advanceQuotaSweep(t sweeper, budget int) {
+	r.nextQuotaSubject = t.deleteEmptyQuotas(r.nextQuotaSubject, budget)
+	r.examinedQuotaCount += budget
+	if r.nextQuotaSubject == "" {
+		r.nextQuotaSweep = t.Summary.Floor.Add(max(SweepPeriod, time.Duration(r.examinedQuotaCount)*quotaPausePerKey))
+		r.examinedQuotaCount = 0
 	}
 }
 
@@ -121,35 +138,37 @@ func (r *reclaimer) deleteGrants(t sweeper, reclaimable keyspace.Bucket, budget 
 	return true
 }
 
-// reviewSubjectRevocation takes one revocation that is due, and deletes it or, if
-// grants that it revoked remain, files it under the last bucket that has one.
-// It returns false if none is due.
-func (s sweeper) reviewSubjectRevocation(reclaimable keyspace.Bucket) bool {
-	var key []byte
-	var revocation wire.StoredSubjectRevocation
+// reviewSubjectRevocations reviews up to maxCount revocations that are due. It returns false if none is.
+func (s sweeper) reviewSubjectRevocations(reclaimable keyspace.Bucket, maxCount int) bool {
+	var dueKeys [][]byte
 	s.scanRange(
 		[]byte{keyspace.PrefixSubjectRevocation},
 		newBucketPrefix(keyspace.PrefixSubjectRevocation, reclaimable+1),
-		func(dueKey, value []byte) bool {
-			key = slices.Clone(dueKey)
-			s.decodeValue(key, value, &revocation)
-			return false
+		func(key, _ []byte) bool {
+			dueKeys = append(dueKeys, slices.Clone(key))
+			return len(dueKeys) < maxCount
 		},
 	)
-	if key == nil {
-		return false
+	for _, key := range dueKeys {
+		s.reviewSubjectRevocation(key, reclaimable)
 	}
+	return len(dueKeys) > 0
+}
+
+// reviewSubjectRevocation deletes a revocation or, if grants that it revoked remain, files it under the last bucket that has one.
+func (s sweeper) reviewSubjectRevocation(key []byte, reclaimable keyspace.Bucket) {
+	var revocation wire.StoredSubjectRevocation
+	s.getValue(key, &revocation)
 	s.deleteKey(key)
 	through := parseTrailingID(key)
 	bySubject := keyspace.NewListing(keyspace.ListingBySubject, revocation.Subject)
-	for _, b := range slices.Backward(s.Listings.ListBuckets(reclaimable)) {
+	for _, b := range slices.Backward(s.Summary.buckets.listBucketsAbove(reclaimable)) {
 		if first := s.Listings.appendListedIDs(nil, b, bySubject, model.ID{}, 1); len(first) > 0 && first[0].Compare(through) < 0 {
 			s.putValue(newSubjectRevocationKey(b, through), &revocation)
-			return true
+			return
 		}
 	}
 	s.deleteKey(newRevokerKey(through.GetSequence()))
-	return true
 }
 
 // deleteFullRequestQuota changes no result, because an absent quota is full.
