@@ -24,9 +24,10 @@ const (
 	// An entry takes BasePurgeStepCount steps, and purgeStepsPerWrite more for each of its writes.
 	BasePurgeStepCount = 128
 	purgeStepsPerWrite = 2
-	// searchStepCount is the cost of finding that a record has no further dependent, which can take a seek in each bucket.
-	// With it, the steps of a grant and of its revocation pay for its purge.
-	searchStepCount = 3
+	// The step that finds no further dependent of a record can take a seek in each bucket. An entry takes at most
+	// baseSearchCount such steps, and one more for each writesPerSearch writes, which are a grant and its revocation.
+	baseSearchCount = 8
+	writesPerSearch = 2
 	// A revocation without a clock is scheduled by a stale floor. When the floor then jumps by more than
 	// maxFloorJump, purging pauses for PurgePause, so that the revocation is released and archived first.
 	maxFloorJump = model.RetryWindow / 2
@@ -101,12 +102,12 @@ type purger struct {
 // PurgeRevoked must precede the transaction's first entry, because scans do not see uncommitted keys.
 func (t *Transaction) PurgeRevoked(writeCount int) {
 	p, floor := purger{t, &t.Summary.purge, &t.database.purged}, t.Summary.Floor
-	for stepCount := BasePurgeStepCount + purgeStepsPerWrite*writeCount; stepCount > 0 && p.isDue(floor) && t.err == nil; {
+	stepCount, searchCount := BasePurgeStepCount+purgeStepsPerWrite*writeCount, baseSearchCount+writeCount/writesPerSearch
+	for ; stepCount > 0 && searchCount > 0 && p.isDue(floor) && t.err == nil; stepCount-- {
 		if p.stack == nil {
 			p.dequeueRevocation()
-			stepCount--
-		} else {
-			stepCount -= p.advanceTraversal()
+		} else if hasSearched := p.advanceTraversal(); hasSearched {
+			searchCount--
 		}
 	}
 }
@@ -147,8 +148,9 @@ func (p purger) visitRecord(id model.ID) {
 	}
 }
 
-// advanceTraversal reads one listing entry for the top frame, or ends that frame after its last bucket. It returns its cost in steps.
-func (p purger) advanceTraversal() (stepCount int) {
+// advanceTraversal reads one listing entry for the top frame, or ends that frame after its last bucket.
+// It reports whether the step has searched all remaining buckets.
+func (p purger) advanceTraversal() (hasSearched bool) {
 	last := len(p.stack) - 1
 	frame := proto.CloneOf(p.stack[last])
 	p.stack = append(p.stack[:last:last], frame)
@@ -163,7 +165,7 @@ func (p purger) advanceTraversal() (stepCount int) {
 		visitBucket := func(b keyspace.Bucket) bool { return p.visitNextDependent(frame, b) }
 		if !p.mayHaveDependents(frame) || !slices.ContainsFunc(p.Summary.buckets.listBucketsAbove(firstBucket-1), visitBucket) {
 			p.popFrame()
-			return searchStepCount
+			return true
 		}
 	default:
 		if position, _ := slices.BinarySearch(p.buckets, uint64(firstBucket)); position == len(p.buckets) {
@@ -172,7 +174,7 @@ func (p purger) advanceTraversal() (stepCount int) {
 			p.visitNextDependent(frame, keyspace.Bucket(p.buckets[position]))
 		}
 	}
-	return 1
+	return false
 }
 
 // mayHaveDependents differs between replicas, and only spares searches that would find nothing.

@@ -76,7 +76,7 @@ func TestRevokeOfManyDescendantsChangesOneGrant(t *testing.T) {
 	counter := &statetest.CountingStore{Store: f.Store}
 	f.ReplaceMachineStore(counter)
 	f.ExpectWrite("alice", f.NewRevoke(root), statetest.Succeeded)
-	testutil.RequireEqual(t, "reads (the outcome, the grant)", counter.ReadCount, 2)
+	testutil.RequireEqual(t, "reads (the outcome; the delegations have cached the grant)", counter.ReadCount, 1)
 	testutil.RequireEqual(t, "changes (grant, purge, outcome, audit record, progress)", counter.ChangeCount, 5)
 	for number := range childCount * grandchildCount {
 		testutil.RequireEqual(t, "reason", f.DecideCheck(fmt.Sprint(number), "docs/a").Reason, pb.Reason_REVOKED)
