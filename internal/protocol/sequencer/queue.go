@@ -97,6 +97,8 @@ type callerQueue struct {
 	// offset counts the writes of proposals[0] that are already sequenced.
 	offset int
 	weight int
+	// sheddingUntil follows the last refusal of one of the flow's batches.
+	sheddingUntil clock.Ticks
 }
 
 // enqueueProposal reports whether the queue had room for proposal.

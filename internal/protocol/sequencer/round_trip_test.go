@@ -17,8 +17,8 @@ type modelLoad struct {
 	delay                                         clock.Ticks
 }
 
-// runLoad returns the writes a second, and the longest wait of an entry behind earlier ones, after 8 s of load.
-func (l modelLoad) runLoad() (rate int, maxWait clock.Ticks) {
+// runLoad returns the writes a second, the longest wait of an entry behind earlier ones, and the longest queue, after 8 s of load.
+func (l modelLoad) runLoad() (rate int, maxWait clock.Ticks, maxQueuedCount int) {
 	const loadStart, measurementStart, end = 5 * ticksPerSecond, 13 * ticksPerSecond, 15 * ticksPerSecond
 	const entriesPerTick = 3
 	s, callNumber, workEnd, sequencedCount := New(estimateNoSteps), uint64(0), 0, 0
@@ -43,11 +43,12 @@ func (l modelLoad) runLoad() (rate int, maxWait clock.Ticks) {
 			appliedTimes = append(appliedTimes, clock.Ticks(workEnd/l.appliedPerTick)+l.delay)
 			s.ObserveAppended(now, uint64(len(appliedTimes)))
 			if now >= measurementStart {
+				maxQueuedCount = max(maxQueuedCount, s.ordinary.weight)
 				sequencedCount, maxWait = sequencedCount+writeCount, max(maxWait, clock.Ticks(workEnd/l.appliedPerTick)-now)
 			}
 		}
 	}
-	return sequencedCount * int(ticksPerSecond) / int(end-measurementStart), maxWait
+	return sequencedCount * int(ticksPerSecond) / int(end-measurementStart), maxWait, maxQueuedCount
 }
 
 func TestWindowsFollowTheRoundTripAndBoundTheQueue(t *testing.T) {
@@ -58,7 +59,7 @@ func TestWindowsFollowTheRoundTripAndBoundTheQueue(t *testing.T) {
 			"grouped single writes":    {offeredPerTick: 625, writesPerCall: 25, appliedPerTick: 1250},
 		} {
 			load.delay = delay
-			rate, maxWait := load.runLoad()
+			rate, maxWait, _ := load.runLoad()
 			t.Logf("%s with a delay of %d ticks: %d writes/s and a wait of %d ticks", name, delay, rate, maxWait)
 			if expected := min(load.offeredPerTick, load.appliedPerTick) * int(ticksPerSecond); rate < expected*95/100 {
 				t.Errorf("the rate is %d, expected %d", rate, expected)
@@ -66,6 +67,28 @@ func TestWindowsFollowTheRoundTripAndBoundTheQueue(t *testing.T) {
 			if maxWait > 2*maxQueueDelay {
 				t.Errorf("an entry waits for %d ticks, expected about %d", maxWait, maxQueueDelay)
 			}
+		}
+	}
+}
+
+func TestBatchesAtThreeTimesTheCapacityKeepTheRateAndAShortQueue(t *testing.T) {
+	for _, appliedPerTick := range []int{200, 500, 1000} {
+		for _, delay := range []clock.Ticks{75 / clock.MillisecondsPerTick, 250 / clock.MillisecondsPerTick} {
+			load := modelLoad{offeredPerTick: 3 * appliedPerTick, writesPerCall: 100, appliedPerTick: appliedPerTick, delay: delay}
+			rate, _, maxQueuedCount := load.runLoad()
+			if capacity := appliedPerTick * int(ticksPerSecond); rate < capacity*95/100 || maxQueuedCount > capacity/2 {
+				t.Errorf("%+v: %d writes/s of %d, with up to %d queued, expected those of half a second", load, rate, capacity, maxQueuedCount)
+			}
+		}
+	}
+}
+
+func TestBatchesThatNeverFillTheirQueueAreNotShed(t *testing.T) {
+	s := New(estimateNoSteps)
+	for callNumber := range uint64(maxCallerWeight / 1000) {
+		s.ObserveProgress(clock.Ticks(callNumber)*shedDelay, 0, nil)
+		if !s.AdmitProposal(newProposal("loader", callNumber, grantWrite, 1000)) {
+			t.Fatalf("batch %d was refused below the limit of %d writes", callNumber, maxCallerWeight)
 		}
 	}
 }

@@ -14,6 +14,9 @@ const (
 	shedDelay = 1000 / clock.MillisecondsPerTick
 	// idleCallerFactor raises the limit for a caller that has nothing queued, so that busy callers are refused first.
 	idleCallerFactor = 8
+	// A caller whose batches have overflowed its queue sends more than the cluster applies, so a long queue would only make them all late.
+	// Until none has been refused for shedDelay, it may queue its share of one throughputPeriod, and at least minSheddingWeight.
+	minSheddingWeight = 2 * maxEntryWeight
 )
 
 // saturation limits the light flows of ordinary writes by the measured throughput. The zero value is ready for use.
@@ -59,4 +62,15 @@ func (s *saturation) shouldRefuse(queuedWeight int, isCallerIdle bool) bool {
 		limit *= idleCallerFactor
 	}
 	return queuedWeight >= limit && s.now-s.drainedAt >= shedDelay
+}
+
+// shouldRefuseBatch takes the queue of the batch's flow, which is one of flowCount, or nil.
+func (s *saturation) shouldRefuseBatch(queue *callerQueue, flowCount int) bool {
+	return queue != nil && s.now < queue.sheddingUntil && queue.weight >= max(s.releasedWeight/flowCount, minSheddingWeight)
+}
+
+func (s *saturation) startShedding(queue *callerQueue) {
+	if queue != nil {
+		queue.sheddingUntil = s.now + shedDelay
+	}
 }

@@ -74,13 +74,18 @@ func (s *Sequencer) AdmitProposal(proposal *wire.Proposal) bool {
 	if _, isDuplicate := s.admitted[key]; isDuplicate {
 		return true
 	}
-	queue := &s.ordinary
-	if writekind.AreRevocations(proposal.Writes) {
-		queue = &s.revocations
-	} else if flow := getFlow(proposal); !flow.isBatch && s.saturation.shouldRefuse(queue.singleWeight, queue.queues[flow] == nil) {
-		return false
-	}
-	if !queue.enqueueProposal(proposal) {
+	queue, flow := &s.ordinary, getFlow(proposal)
+	switch {
+	case writekind.AreRevocations(proposal.Writes):
+		if !s.revocations.enqueueProposal(proposal) {
+			return false
+		}
+	case flow.isBatch:
+		if queued := queue.queues[flow]; s.saturation.shouldRefuseBatch(queued, len(queue.turns)) || !queue.enqueueProposal(proposal) {
+			s.saturation.startShedding(queued)
+			return false
+		}
+	case s.saturation.shouldRefuse(queue.singleWeight, queue.queues[flow] == nil) || !queue.enqueueProposal(proposal):
 		return false
 	}
 	s.admitted[key] = struct{}{}
