@@ -97,11 +97,13 @@ type purger struct {
 	*Transaction
 	*purgeProgress
 	purged *purgedGrants
+	// queue has the next keys of the queue from nextKey on, as far as they have been read.
+	queue *[]change
 }
 
 // PurgeRevoked must precede the transaction's first entry, because scans do not see uncommitted keys.
 func (t *Transaction) PurgeRevoked(writeCount int) {
-	p, floor := purger{t, &t.Summary.purge, &t.database.purged}, t.Summary.Floor
+	p, floor := purger{t, &t.Summary.purge, &t.database.purged, new([]change)}, t.Summary.Floor
 	stepCount, searchCount := BasePurgeStepCount+purgeStepsPerWrite*writeCount, baseSearchCount+writeCount/writesPerSearch
 	for ; stepCount > 0 && searchCount > 0 && p.isDue(floor) && t.err == nil; stepCount-- {
 		if p.stack == nil {
@@ -112,15 +114,30 @@ func (t *Transaction) PurgeRevoked(writeCount int) {
 	}
 }
 
-func (p purger) dequeueRevocation() {
-	key, root := p.nextKey, &wire.StoredPurgeFrame{}
-	p.getValue(key, root)
-	p.deleteKey(key)
-	p.nextKey = nil
-	p.scanRange(getKeyAfter(key), []byte{keyspace.PrefixPurge + 1}, func(next, _ []byte) bool {
-		p.nextKey = bytes.Clone(next)
-		return false
+// readQueue reads the revocation at nextKey, up to queueReadCount that are due after it, and one more. One scan costs less than one Get.
+func (p purger) readQueue() {
+	const queueReadCount = 32
+	*p.queue = (*p.queue)[:0]
+	p.scanRange(p.nextKey, []byte{keyspace.PrefixPurge + 1}, func(key, value []byte) bool {
+		*p.queue = append(*p.queue, change{key: bytes.Clone(key), value: p.copyBytes(value)})
+		return len(*p.queue) <= queueReadCount && parseBucket(key) <= keyspace.GetLastEndedBucket(p.Summary.Floor)
 	})
+}
+
+func (p purger) dequeueRevocation() {
+	if len(*p.queue) < 2 {
+		p.readQueue()
+	}
+	key, root := p.nextKey, &wire.StoredPurgeFrame{}
+	if queue := *p.queue; len(queue) > 0 && bytes.Equal(queue[0].key, key) {
+		p.decodeValue(key, queue[0].value, root)
+		p.passReadToBatch(key, queue[0].value, true)
+		*p.queue = queue[1:]
+	}
+	p.deleteKey(key)
+	if p.nextKey = nil; len(*p.queue) > 0 {
+		p.nextKey = (*p.queue)[0].key
+	}
 	if root.Grantee != "" || root.IsEntitlement || root.SweepsGroups {
 		p.pushFrame(root)
 	} else {
