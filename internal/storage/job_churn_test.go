@@ -93,7 +93,9 @@ func BenchmarkJobChurn(b *testing.B) {
 	for range *jobBaseGrants / jobWritesPerEntry {
 		d.commitEntry(func() *wire.Proposal { return d.newGrant(7 * 24 * time.Hour) })
 	}
-	fmt.Println("minute\tretained_grants\trss_mib\tarena_mib\tstate_mib\tlog_mib\tcpu_µs_per_write\tapply_µs_per_write\tapply_p99_µs\tapply_max_µs")
+	fmt.Println(
+		"minute\tretained_grants\trss_mib\tarena_mib\tstate_mib\tlog_mib\tcpu_µs_per_write\tapply_µs_per_write\tapply_p99_µs\tapply_max_µs",
+	)
 	writeCount := *jobWriteRate * int(churnPeriod/time.Second)
 	for elapsed := churnPeriod; b.Loop(); elapsed += churnPeriod {
 		startCPUTime := readCPUTime(b)

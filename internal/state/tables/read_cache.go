@@ -57,7 +57,8 @@ func (c *readCache) addValue(key, value []byte) {
 	c.newerBytes += len(key) + len(value) + cacheEntryBytes
 }
 
-// observeChange precedes the commit of committed. A failed commit ends all transactions. A changed grant is seldom read again, but a quota is.
+// observeChange precedes the commit of committed. A failed commit ends all transactions.
+// A changed grant is seldom read again, but a quota is.
 func (c *readCache) observeChange(committed *change) {
 	if !isCacheable(committed.key) {
 		return
