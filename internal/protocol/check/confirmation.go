@@ -69,6 +69,11 @@ func (w *Wait) GetRequiredRound(result *confirmation.Result) uint64 {
 	return w.round
 }
 
+// ExpectsConfirmation reports whether a later result of the Asker of result is certain to follow, so that the call needs no news of the View.
+func (w *Wait) ExpectsConfirmation(result *confirmation.Result) bool {
+	return w.confirmationRound != 0 && w.index == 0 && result.HasConfirmers
+}
+
 // JoinConfirmation records a result of confirmation.Asker.JoinRound.
 func (w *Wait) JoinConfirmation(round uint64) { w.confirmationRound = round }
 

@@ -130,6 +130,10 @@ func (a *Asker) Flush(now time.Duration) (result Result, nextFlushAt time.Durati
 	a.result.HasConfirmers = len(live) >= a.confirmerCount
 	nearest := live[:min(len(live), a.confirmerCount)]
 	nextFlushAt = a.nextProbeAt
+	// On a fast network the reply comes before a timer would, and starts the next round.
+	if a.hasJoinedCalls && len(nearest) > 0 && nearest[len(nearest)-1].roundTrip >= 2*pipelineInterval {
+		nextFlushAt = min(nextFlushAt, a.latest.sentAt+pipelineInterval)
+	}
 	for _, c := range a.confirmers {
 		// A confirmer that has answered late is needed again as soon as it answers in time.
 		isRetried := !a.result.HasConfirmers && c.state == pb.ConfirmerStatus_UNREACHABLE && len(c.pending) == 0

@@ -194,3 +194,19 @@ func TestUnansweredRequestsTakeBoundedMemory(t *testing.T) {
 	}
 	testutil.RequireEqual(t, "pending requests", len(f.added[0].pending), maxPendingCount)
 }
+
+func TestCallOnASlowNetworkWaitsForNoFurtherEventToBeSent(t *testing.T) {
+	f := newFixture(1, "x")
+	for range 2 * roundTripWeight {
+		f.addCall()
+		f.advanceTime(time.Millisecond)
+		f.sendReply(0, validReply)
+	}
+	f.addCall()
+	dueAt := f.now + pipelineInterval
+	f.advanceTime(pipelineInterval / 2)
+	f.addCall()
+	testutil.RequireEqual(t, "time of the next flush", f.nextFlushAt, dueAt)
+	f.advanceTime(dueAt - f.now)
+	testutil.RequireEqual(t, "requests in flight", f.countRequests(0), 2)
+}

@@ -33,11 +33,13 @@ var (
 type Set struct {
 	getState     func() check.WaitState
 	requestRound func(round uint64)
+	// watchState may be nil.
+	watchState func()
 	// joinConfirmation is nil before UseConfirmers.
 	joinConfirmation atomic.Pointer[func() uint64]
 
 	mutex        sync.Mutex
-	waiters      []*waiter
+	waiters      []waiter
 	confirmation confirmation.Result
 	// If isCompared, no wait is over in comparedState.
 	comparedState check.WaitState
@@ -51,7 +53,24 @@ type waiter struct {
 	ctx      context.Context
 	wait     *check.Wait
 	deadline time.Time
-	onEnd    func(*apierror.Error)
+	// A read has onEnd. Checks have batch and resume instead, which spares them a closure.
+	onEnd  func(*apierror.Error)
+	batch  *check.Batch
+	resume func()
+}
+
+// typicalRoundCallCount is the number of waits that end together without an allocation.
+const typicalRoundCallCount = 16
+
+func (w *waiter) endWait(failure *apierror.Error) {
+	if w.batch == nil {
+		w.onEnd(failure)
+		return
+	}
+	if failure != nil {
+		w.batch.Fail(failure)
+	}
+	w.resume()
 }
 
 // NewSet returns an empty Set. getState reads the latest View, and requestRound asks the replica for a round. Neither may block.
@@ -59,42 +78,53 @@ func NewSet(getState func() check.WaitState, requestRound func(round uint64)) *S
 	return &Set{getState: getState, requestRound: requestRound}
 }
 
+// WatchOnDemand makes the Set call watchState before it reads a state whose change could end a wait. EndFinishedWaits
+// then need follow only the first change after each such call. It must precede all other calls.
+func (s *Set) WatchOnDemand(watchState func()) { s.watchState = watchState }
+
 // WaitForChecks calls resume once batch.Wait is over, or once it has failed the batch. All waits of a batch share one Timeout.
 func (s *Set) WaitForChecks(ctx context.Context, batch *check.Batch, resume func()) {
 	if batch.WaitDeadline.IsZero() {
 		batch.WaitDeadline = time.Now().Add(Timeout)
 	}
-	s.AddWait(ctx, &batch.Wait, batch.WaitDeadline, func(failure *apierror.Error) {
-		if failure != nil {
-			batch.Fail(failure)
-		}
-		resume()
-	})
+	s.addWaiter(waiter{ctx: ctx, wait: &batch.Wait, deadline: batch.WaitDeadline, batch: batch, resume: resume})
 }
 
 // AddWait calls onEnd once, with nil if wait is over before deadline and the end of ctx. onEnd must not block.
 // The Set owns wait until then, and stores the call's confirmation in it.
 func (s *Set) AddWait(ctx context.Context, wait *check.Wait, deadline time.Time, onEnd func(*apierror.Error)) {
-	if callDeadline, hasDeadline := ctx.Deadline(); hasDeadline && callDeadline.Before(deadline) {
-		deadline = callDeadline
+	s.addWaiter(waiter{ctx: ctx, wait: wait, deadline: deadline, onEnd: onEnd})
+}
+
+func (s *Set) addWaiter(w waiter) {
+	wait := w.wait
+	if callDeadline, hasDeadline := w.ctx.Deadline(); hasDeadline && callDeadline.Before(w.deadline) {
+		w.deadline = callDeadline
 	}
 	if join := s.joinConfirmation.Load(); join != nil && wait.AwaitsConfirmation() {
 		wait.JoinConfirmation((*join)())
 	}
 	s.mutex.Lock()
+	if wait.ObserveConfirmation(&s.confirmation); s.needsWatch(w) {
+		s.watchState()
+	}
 	state := s.getState()
-	wait.ObserveConfirmation(&s.confirmation)
 	isOver, round := wait.IsOver(state), wait.GetRequiredRound(&s.confirmation)
 	if !isOver {
 		s.isCompared = s.isCompared && state == s.comparedState
-		s.appendWaiter(&waiter{ctx: ctx, wait: wait, deadline: deadline, onEnd: onEnd})
+		s.appendWaiter(w)
 	}
 	s.mutex.Unlock()
 	if isOver {
-		onEnd(nil)
+		w.endWait(nil)
 	} else {
 		s.requestRound(round)
 	}
+}
+
+// needsWatch needs the mutex.
+func (s *Set) needsWatch(w waiter) bool {
+	return s.watchState != nil && !w.wait.ExpectsConfirmation(&s.confirmation)
 }
 
 // UseConfirmers makes each later call that a confirmation can serve call joinRound, which is confirmation.Asker.JoinRound.
@@ -103,10 +133,11 @@ func (s *Set) UseConfirmers(joinRound func() uint64) { s.joinConfirmation.Store(
 // SetConfirmation passes the latest result of that Asker to the waiting calls. If it lacks confirmers, they get a quorum round.
 func (s *Set) SetConfirmation(result confirmation.Result) {
 	var round uint64
+	var storage [typicalRoundCallCount]waiter
 	s.mutex.Lock()
 	s.confirmation = result
 	state := s.getState()
-	finished := s.takeWaiters(func(w *waiter) bool {
+	finished := s.takeWaiters(storage[:0], func(w waiter) bool {
 		if w.wait.ObserveConfirmation(&result); w.wait.IsOver(state) {
 			return true
 		}
@@ -114,15 +145,19 @@ func (s *Set) SetConfirmation(result confirmation.Result) {
 		return false
 	})
 	s.comparedState, s.isCompared = state, true
+	needsWatch := slices.ContainsFunc(s.waiters, s.needsWatch)
 	s.mutex.Unlock()
 	for _, w := range finished {
-		w.onEnd(nil)
+		w.endWait(nil)
+	}
+	if needsWatch {
+		s.EndFinishedWaits()
 	}
 	s.requestRound(round)
 }
 
 // appendWaiter needs the mutex.
-func (s *Set) appendWaiter(w *waiter) {
+func (s *Set) appendWaiter(w waiter) {
 	s.waiters = append(s.waiters, w)
 	s.advanceTimer(w.deadline)
 }
@@ -146,7 +181,7 @@ func (s *Set) advanceTimer(deadline time.Time) {
 func (s *Set) endExpiredWaits() {
 	now := time.Now()
 	s.mutex.Lock()
-	expired := s.takeWaiters(func(w *waiter) bool { return !now.Before(w.deadline) || w.ctx.Err() != nil })
+	expired := s.takeWaiters(nil, func(w waiter) bool { return !now.Before(w.deadline) || w.ctx.Err() != nil })
 	s.timerDeadline = time.Time{}
 	for _, w := range s.waiters {
 		s.advanceTimer(w.deadline)
@@ -154,9 +189,9 @@ func (s *Set) endExpiredWaits() {
 	s.mutex.Unlock()
 	for _, w := range expired {
 		if errors.Is(w.ctx.Err(), context.Canceled) {
-			w.onEnd(errWaitCanceled)
+			w.endWait(errWaitCanceled)
 		} else {
-			w.onEnd(errWaitTimeout)
+			w.endWait(errWaitTimeout)
 		}
 	}
 }
@@ -164,24 +199,27 @@ func (s *Set) endExpiredWaits() {
 // EndFinishedWaits ends the waits that are over. It must follow each change of the result of getState.
 func (s *Set) EndFinishedWaits() {
 	for _, w := range s.takeFinishedWaiters() {
-		w.onEnd(nil)
+		w.endWait(nil)
 	}
 }
 
-func (s *Set) takeFinishedWaiters() []*waiter {
+func (s *Set) takeFinishedWaiters() []waiter {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if slices.ContainsFunc(s.waiters, s.needsWatch) {
+		s.watchState()
+	}
 	state := s.getState()
 	if s.isCompared && state == s.comparedState {
 		return nil
 	}
 	s.comparedState, s.isCompared = state, true
-	return s.takeWaiters(func(w *waiter) bool { return w.wait.IsOver(state) })
+	return s.takeWaiters(nil, func(w waiter) bool { return w.wait.IsOver(state) })
 }
 
-// takeWaiters needs the mutex.
-func (s *Set) takeWaiters(isTaken func(*waiter) bool) (taken []*waiter) {
-	s.waiters = slices.DeleteFunc(s.waiters, func(w *waiter) bool {
+// takeWaiters moves waiters to the end of taken. It needs the mutex.
+func (s *Set) takeWaiters(taken []waiter, isTaken func(waiter) bool) []waiter {
+	s.waiters = slices.DeleteFunc(s.waiters, func(w waiter) bool {
 		if !isTaken(w) {
 			return false
 		}

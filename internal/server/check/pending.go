@@ -6,11 +6,13 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"sync"
 
 	"polaris.example/grantd/internal/base/panics"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/protocol"
 	"polaris.example/grantd/internal/server/admission"
+	"polaris.example/grantd/internal/server/codec"
 )
 
 // Owner is the thread of a connection.
@@ -27,12 +29,33 @@ type pendingBatch struct {
 	owner    Owner
 	request  admission.Request
 	batch    protocol.CheckBatch
-	// onDecided runs on the owner's thread.
+	// The checks go to stream under ids as they are decided. Without a stream, onDecided gets all of them on the owner's thread.
+	stream    *Stream
+	ids       []uint64
 	onDecided func(checks []protocol.Check)
-	// onExpensive, unless nil, runs there at most once before it, with all checks. Then onDecided gets only those that were undecided.
-	onExpensive func(checks []protocol.Check)
-	// onProgress, unless nil, runs likewise after each attempt that has decided only some checks.
-	onProgress func(checks []protocol.Check)
+	// hasReportedExpensive is true once stream has named the expensive checks.
+	hasReportedExpensive bool
+	// resume posts retry, which is retryChecks. Both are allocated once.
+	resume, retry func()
+}
+
+// pendingPool matters under may-freeze, where every check waits. The collections would otherwise delay over 1% of the checks.
+var pendingPool sync.Pool
+
+func acquirePendingBatch() *pendingBatch {
+	b, isReused := pendingPool.Get().(*pendingBatch)
+	if !isReused {
+		b = &pendingBatch{}
+		b.resume, b.retry = func() { b.owner.Post(b.retry) }, b.retryChecks
+	}
+	return b
+}
+
+func (b *pendingBatch) releaseBatch() {
+	b.request.Finish()
+	clear(b.batch.Checks)
+	*b = pendingBatch{batch: protocol.CheckBatch{Checks: b.batch.Checks[:0]}, ids: b.ids[:0], resume: b.resume, retry: b.retry}
+	pendingPool.Put(b)
 }
 
 // StartChecks decides the checks of batch that need neither a wait nor much work. It never blocks, and
@@ -49,7 +72,7 @@ func (p *Pipeline) StartChecks(batch *protocol.CheckBatch) (isDone bool) {
 }
 
 // ContinueChecks copies the undecided checks of batch, and later passes them, decided and recorded, to onDecided on
-// the owner's thread. If the caller has no memory left for them, it returns an error instead. It never blocks.
+// the owner's thread, which must not retain them. If the caller has no memory left for them, it returns an error instead. It never blocks.
 func (p *Pipeline) ContinueChecks(owner Owner, batch *protocol.CheckBatch, onDecided func([]protocol.Check)) *apierror.Error {
 	pending, err := p.newPendingBatch(owner, batch)
 	if err == nil {
@@ -72,14 +95,16 @@ func (p *Pipeline) newPendingBatch(owner Owner, batch *protocol.CheckBatch) (*pe
 		request.Finish()
 		return nil, err
 	}
+	pending := acquirePendingBatch()
+	copies := appendUndecidedChecks(slices.Grow(pending.batch.Checks, undecidedCount), batch.Checks, textBytes)
 	// Copying the batch keeps the progress that TryChecks stored in it.
-	pending := &pendingBatch{pipeline: p, owner: owner, request: request, batch: *batch}
-	pending.batch.Checks = copyUndecidedChecks(batch.Checks, undecidedCount, textBytes)
+	pending.pipeline, pending.owner, pending.request, pending.batch = p, owner, request, *batch
+	pending.batch.Checks = copies
 	return pending, nil
 }
 
-func copyUndecidedChecks(checks []protocol.Check, undecidedCount, textBytes int) []protocol.Check {
-	copies := make([]protocol.Check, 0, undecidedCount)
+// appendUndecidedChecks allocates the strings, because a Backend can pass them to an attempt that outlasts the wait.
+func appendUndecidedChecks(copies, checks []protocol.Check, textBytes int) []protocol.Check {
 	var text strings.Builder
 	text.Grow(textBytes)
 	for _, check := range checks {
@@ -97,58 +122,63 @@ func copyUndecidedChecks(checks []protocol.Check, undecidedCount, textBytes int)
 }
 
 func (b *pendingBatch) startWait() {
-	ctx := b.owner.GetContext()
-	if b.onExpensive != nil && b.batch.Wait.IsExpensive() && b.batch.CountUndecided() > 1 {
+	ctx, isExpensive := b.owner.GetContext(), b.batch.Wait.IsExpensive()
+	switch mustReport := b.stream != nil && !b.hasReportedExpensive; {
+	case mustReport && isExpensive && b.batch.CountUndecided() > 1:
 		go func() {
 			b.pipeline.tryEachCheck(ctx, &b.request, &b.batch)
 			b.owner.Post(b.reportExpensiveChecks)
 		}()
-		return
-	}
-	if b.onExpensive != nil && (b.batch.Wait.IsExpensive() || b.batch.HasExceededBudget) {
+	case mustReport && (isExpensive || b.batch.HasExceededBudget):
 		b.reportExpensiveChecks()
-		return
+	case isExpensive:
+		go func() {
+			b.pipeline.finishChecks(ctx, &b.request, &b.batch)
+			b.resume()
+		}()
+	default:
+		b.pipeline.Backend.WaitForChecks(ctx, &b.batch, b.resume)
 	}
-	if !b.batch.Wait.IsExpensive() {
-		b.pipeline.Backend.WaitForChecks(ctx, &b.batch, func() { b.owner.Post(b.retryChecks) })
-		return
-	}
-	go func() {
-		b.pipeline.finishChecks(ctx, &b.request, &b.batch)
-		b.owner.Post(b.retryChecks)
-	}()
 }
 
-// reportExpensiveChecks hands over the decided checks, and continues with the others.
+// reportExpensiveChecks answers the decided checks, and continues with the others.
 func (b *pendingBatch) reportExpensiveChecks() {
 	if b.batch.CountUndecided() == 0 {
 		b.retryChecks()
 		return
 	}
-	b.onExpensive(b.retainUndecidedChecks())
-	b.onExpensive = nil
+	cheap := b.takeDecidedChecks()
+	b.stream.owner.SendMessage(codec.AppendExpensiveIDs(nil, b.ids))
+	b.stream.answerChecks(cheap)
+	b.hasReportedExpensive = true
 	b.startWait()
 }
 
-// retainUndecidedChecks returns all checks that the batch had before.
-func (b *pendingBatch) retainUndecidedChecks() []protocol.Check {
-	checks := b.batch.Checks
-	b.batch.Checks = slices.DeleteFunc(slices.Clone(checks), func(check protocol.Check) bool { return check.Decided })
-	return checks
+// takeDecidedChecks leaves b with the undecided checks and their IDs.
+func (b *pendingBatch) takeDecidedChecks() *sliceBuffers {
+	decided := &sliceBuffers{batch: protocol.CheckBatch{Caller: b.batch.Caller, Checks: b.batch.Checks}, ids: b.ids}
+	b.batch.Checks = slices.DeleteFunc(slices.Clone(b.batch.Checks), func(check protocol.Check) bool { return check.Decided })
+	b.ids = decided.moveUndecidedIDs(nil)
+	return decided
 }
 
 func (b *pendingBatch) retryChecks() {
 	if b.batch.CountUndecided() > 0 && !b.pipeline.StartChecks(&b.batch) {
-		if b.onProgress != nil && b.batch.CountUndecided() < len(b.batch.Checks) {
-			b.onProgress(b.retainUndecidedChecks())
+		if b.stream != nil && b.batch.CountUndecided() < len(b.batch.Checks) {
+			b.stream.answerChecks(b.takeDecidedChecks())
 		}
 		b.startWait()
 		return
 	}
-	defer b.request.Finish()
+	defer b.releaseBatch()
 	// Nobody receives the answers of a canceled owner.
 	if !errors.Is(b.owner.GetContext().Err(), context.Canceled) {
 		b.pipeline.RecordChecks(&b.batch)
 	}
-	b.onDecided(b.batch.Checks)
+	if b.stream == nil {
+		b.onDecided(b.batch.Checks)
+		return
+	}
+	b.stream.pendingCount--
+	b.stream.sendResults(b.ids, b.batch.Checks)
 }

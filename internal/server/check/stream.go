@@ -163,30 +163,16 @@ func (s *Stream) deferUndecidedChecks(buffers *sliceBuffers) {
 		return
 	}
 	s.pendingCount++
-	pendingIDs := buffers.removeUndecidedChecks()
+	pending.stream, pending.ids = s, buffers.moveUndecidedIDs(pending.ids)
 	if forwarder, isForwarder := s.pipeline.Backend.(Forwarder); isForwarder {
-		forwarder.ForwardChecks(pending.batch.Checks, (&forwardedChecks{stream: s, pending: pending, ids: pendingIDs}).addDecidedCheck)
+		forwarder.ForwardChecks(pending.batch.Checks, (&forwardedChecks{stream: s, pending: pending, ids: pending.ids}).addDecidedCheck)
 		return
-	}
-	takeDecidedChecks := func(checks []protocol.Check) *sliceBuffers {
-		decided := &sliceBuffers{batch: protocol.CheckBatch{Caller: pending.batch.Caller, Checks: checks}, ids: pendingIDs}
-		pendingIDs = decided.removeUndecidedChecks()
-		return decided
-	}
-	pending.onProgress = func(checks []protocol.Check) { s.answerChecks(takeDecidedChecks(checks)) }
-	pending.onExpensive = func(checks []protocol.Check) {
-		cheap := takeDecidedChecks(checks)
-		s.owner.SendMessage(codec.AppendExpensiveIDs(nil, pendingIDs))
-		s.answerChecks(cheap)
-	}
-	pending.onDecided = func(decided []protocol.Check) {
-		s.pendingCount--
-		s.sendResults(pendingIDs, decided)
 	}
 	pending.startWait()
 }
 
-func (b *sliceBuffers) removeUndecidedChecks() (removedIDs []uint64) {
+// moveUndecidedIDs removes the undecided checks, and appends their IDs to removedIDs.
+func (b *sliceBuffers) moveUndecidedIDs(removedIDs []uint64) []uint64 {
 	checks, decidedCount := b.batch.Checks, 0
 	for index := range checks {
 		if checks[index].Decided {

@@ -43,6 +43,8 @@ type Backend struct {
 func newBackend(shared *page, generation *hostclock.GenerationGuard, hostCalls, signals net.Conn) *Backend {
 	b := &Backend{page: shared, hostClock: hostclock.New(), generation: generation, host: rpc.NewClient(hostCalls), signals: signals}
 	b.waiters = waiters.NewSet(b.getWaitState, b.requestRound)
+	// The flag is set before the view is loaded, and the replica reads it after storing a view, so no change is missed.
+	b.waiters.WatchOnDemand(func() { shared.needsSignal.Store(true) })
 	go b.followViews()
 	return b
 }
@@ -71,10 +73,14 @@ func (b *Backend) readClocks(state *replicaState) clock.Reading {
 	return now
 }
 
+// statePool holds the copies of TryChecks, which escape to the heap.
+var statePool = sync.Pool{New: func() any { return new(replicaState) }}
+
 // TryChecks implements check.Backend.
 func (b *Backend) TryChecks(batch *check.Batch) bool {
-	var state replicaState
-	b.page.state.Load(&state)
+	state := statePool.Get().(*replicaState)
+	defer statePool.Put(state)
+	b.page.state.Load(state)
 	if !state.view.IsUsable() {
 		return batch.Fail(b.page.loadFailure())
 	}
@@ -85,7 +91,7 @@ func (b *Backend) TryChecks(batch *check.Batch) bool {
 		batch.Wait.RequireReplica()
 		return false
 	}
-	readClocks := func() clock.Reading { return b.readClocks(&state) }
+	readClocks := func() clock.Reading { return b.readClocks(state) }
 	return state.view.TryChecks(batch, b.rights.findRights(batch.Caller), *b.index.reader, readClocks, &b.page.checkCounts)
 }
 

@@ -30,10 +30,7 @@ func (b *Backend) requestRound(round uint64) {
 
 // followViews ends the waits of the child as the replica's view advances. It returns once the replica has ended.
 func (b *Backend) followViews() {
-	buffer := make([]byte, signalBufferBytes)
-	for isOpen := true; isOpen; isOpen = waitForSignal(b.signals, buffer) {
-		// The flag is set before the view is loaded, and the replica reads it after storing a view, so no change is missed.
-		b.page.needsSignal.Store(true)
+	for buffer := make([]byte, signalBufferBytes); waitForSignal(b.signals, buffer); {
 		b.waiters.EndFinishedWaits()
 	}
 }

@@ -118,7 +118,9 @@ func (c *checkConnection) startCheck(body []byte) bool {
 	if !pipeline.StartChecks(batch) {
 		err := pipeline.ContinueChecks(c, batch, func(decided []protocol.Check) {
 			c.isWaiting = false
-			c.sendResult(&checkBuffers{}, &decided[0], startedAt)
+			resultBuffers := checkBufferPool.Get().(*checkBuffers)
+			defer resultBuffers.releaseBuffers()
+			c.sendResult(resultBuffers, &decided[0], startedAt)
 		})
 		if err == nil {
 			c.isWaiting = true
