@@ -73,7 +73,18 @@ bool hasImage, hasSecondVersion;
 #define HAS_PAIR_COMMIT(e) IS_SENT(e)
 #endif
 
-#define IS_COMMITTED(e) (IS_QUORUM(acknowledged[e]) || HAS_PAIR_COMMIT(e) && IS_SYNCED(e) && IS_ACKNOWLEDGED(e))
+#define IS_APPLIED(e) (IS_QUORUM(acknowledged[e]) || HAS_PAIR_COMMIT(e) && IS_SYNCED(e) && IS_ACKNOWLEDGED(e))
+
+/* Raft.ObserveApplied: a follower that has synced e learns that a voter has applied it. */
+#if defined(MUTANT_NO_APPLIED_HASH)
+#define IS_ANNOUNCED(e) (IS_APPLIED(FIRST) || IS_APPLIED(SECOND))
+#elif defined(MUTANT_SYNCED_FOR_APPLIED)
+#define IS_ANNOUNCED(e) (COUNT(acknowledged[e]) >= 2)
+#else
+#define IS_ANNOUNCED(e) IS_APPLIED(e)
+#endif
+
+#define IS_COMMITTED(e) (IS_APPLIED(e) || acknowledged[e] != 0 && IS_ANNOUNCED(e))
 
 inline verifyCommits() {
 	assert(IS_COMMITTED(FIRST) + IS_COMMITTED(SECOND) + IS_LATER_QUORUM(acknowledged[LATER]) <= 1)

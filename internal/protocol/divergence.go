@@ -1,7 +1,6 @@
 package protocol
 
 import (
-	"cmp"
 	"fmt"
 
 	"polaris.example/grantd/internal/protocol/divergence"
@@ -17,7 +16,7 @@ func (m *raftMember) getLocalDigest() divergence.Digest {
 
 // observePeerDigest passes the applied state of envelope's sender to compareDigest.
 func (m *raftMember) observePeerDigest(envelope *wire.Envelope) {
-	progress := cmp.Or(envelope.GetProgress(), envelope.GetLeaseRequest().GetProgress(), envelope.GetLeaseReply().GetProgress())
+	progress := getProgress(envelope)
 	m.compareDigest(envelope.FromRaftId, divergence.Digest{
 		Index: progress.GetAppliedIndex(), LogHash: progress.GetAppliedHash(), OutcomeHash: progress.GetOutcomeHash(),
 	})

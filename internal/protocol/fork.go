@@ -1,8 +1,6 @@
 package protocol
 
 import (
-	"cmp"
-
 	"polaris.example/grantd/internal/protocol/localdisk"
 	"polaris.example/grantd/internal/protocol/membership"
 	"polaris.example/grantd/internal/wire"
@@ -37,7 +35,7 @@ func (d *recoveryDriver) getAppliedHash(index uint64) uint64 {
 
 // detectFork reports whether the sender of envelope has applied another history than this member.
 func (m *raftMember) detectFork(from string, envelope *wire.Envelope) bool {
-	progress := cmp.Or(envelope.GetProgress(), envelope.GetLeaseRequest().GetProgress(), envelope.GetLeaseReply().GetProgress())
+	progress := getProgress(envelope)
 	if progress.GetAppliedHash() == 0 {
 		return false
 	}

@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"cmp"
+
 	"polaris.example/grantd/internal/protocol/check"
 	"polaris.example/grantd/internal/protocol/clock"
 	"polaris.example/grantd/internal/protocol/consensus"
@@ -146,12 +148,20 @@ func (m *raftMember) sendTo(node string, raftID uint64, envelope *wire.Envelope)
 	m.node.queueEnvelope(node, envelope)
 }
 
+// getProgress returns nil unless the body of envelope has one.
+func getProgress(envelope *wire.Envelope) *wire.Progress {
+	return cmp.Or(envelope.GetProgress(), envelope.GetLeaseRequest().GetProgress(), envelope.GetLeaseReply().GetProgress())
+}
+
 func (m *raftMember) handleEnvelope(from string, envelope *wire.Envelope) {
 	peer := m.node.peers.GetPeer(from)
 	peer.RaftID, peer.Incarnation = envelope.FromRaftId, envelope.FromIncarnation
 	sender := exchange.Identity{RaftID: envelope.FromRaftId, HolderID: lease.HolderID{Node: from, Incarnation: envelope.FromIncarnation}}
 	sender.Endorsements = m.syncLeases.DecodeEndorsements(from, envelope.Endorsement)
 	m.node.forwarder.HandleReceipts(m.node.tick, envelope.ProposalReceipts)
+	if progress := getProgress(envelope); progress != nil && m.consensus != nil {
+		m.consensus.ObserveApplied(sender.RaftID, progress.AppliedIndex, progress.AppliedHash)
+	}
 	switch body := envelope.Body.(type) {
 	case *wire.Envelope_Raft, *wire.Envelope_ConditionalCommit, *wire.Envelope_RelayedAppend,
 		*wire.Envelope_PairCommit, *wire.Envelope_PartnerAcknowledgement:

@@ -57,5 +57,6 @@ with an upper bound 279 ms ahead. It now keeps the upper bound of its confirmati
 
 The limit of 150 ms on the hull masks several mutants in scenarios with a long freeze. Their tests use an image within its lease, or a constructed reply.
 
-If the frozen confirmer is the leader, its partner can wait for the election, which is a [known issue](../../docs/known-issues.md#outages-and-slowness).
-A follower that commits an entry whose hash another voter reports as applied would end that. That changes the rules for commits, and was not built.
+If the frozen confirmer was the leader, its partner waited for the election, about 1.2 s between continents. The other sites had applied the last entry by a pair commit,
+which made it the barrier of every round, and only the leader could have told the partner. A follower of six voters now commits an entry that a voter reports as applied with the same hash.
+That is a conditional commit whose quorum is already complete, so it reuses all of that code's conditions. The partner answers within a quorum round and 20 ms.

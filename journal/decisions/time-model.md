@@ -67,6 +67,17 @@ uncertain up to 215 ms before their expiry. Each source now also retains an earl
 Evidence from before a freeze looks more precise than it is. A stream therefore keeps three earlier anchors, and uses the second bound only if one of them precedes that evidence.
 Quorum checks, reads, writes and subleases still get the wide interval, and so does every check once a delay has lasted for about half a second.
 
+A `may-freeze` replica without confirmers has no lease to use, so its rounds had a bound up to 290 ms ahead after the same stall. No system can narrow the bound of the *present* time there,
+because a delayed request looks like an earlier freeze with a delayed reply. But an interval must contain only some true time during the call, as that of a confirmation does.
+
+| Option | Result |
+|---|---|
+| Take another round whenever the interval is wide | Rejected by reasoning: it adds 75 ms to checks that are nearly late, whose answer it would not change. |
+| The higher of the retained bound, and the round's bound less the time since the check arrived | The first holds without a freeze, and the second always. Checks that arrived after the stall were still 202 ms ahead: a repeated observation keeps the age that the delayed reply gave it. |
+| **The same, with each observation's age as its latest reply gives it** | Chosen. The test's limit of 100 ms now holds for every proof. The inherited age still ends the evidence's life, and still counts for every other bound. |
+
+No scenario fails without the second term. The local witness must overlap the round's evidence, so the first term is too low by at most the width of that evidence. A unit test covers the term.
+
 ## Rejecting a witness, and readmitting it
 
 With at most two falsetickers no continuity test is needed. Without one, however, a one-hour step of all

@@ -375,13 +375,19 @@ func TestCheckWithoutConfirmersTakesOneQuorumRound(t *testing.T) {
 }
 
 // The other sites apply the last entry by a pair commit, which makes it the barrier of every
-// round. The leader's partner has that entry, but learns of its commit only from the next leader.
-func TestKnownIssuePartnerOfAFrozenLeaderWaitsForTheElection(t *testing.T) {
-	s := newFallbackScenario(t, globalRoundTrips)
-	leader := s.getLeader()
-	s.clients.sendWrite(leader, adminSubject, newGrantWrite(s.newOperationID(), model.Query{
-		Subject: "user:other", Action: action, Resource: "wiki",
-	}, time.Hour), ignoreWrite)
-	s.runFor(40 * time.Millisecond)
-	testutil.ExpectFailure(t, "a check took", func() error { return verifyFallbackLatency(s, leader) })
+// round. The leader's partner has that entry, and must learn of its commit before the election.
+func TestPartnerOfAFrozenLeaderTakesOneQuorumRound(t *testing.T) {
+	for _, roundTrips := range []RoundTrips{polarisRoundTrips, globalRoundTrips} {
+		for _, writeAge := range []time.Duration{5 * time.Millisecond, 20 * time.Millisecond, 40 * time.Millisecond, 100 * time.Millisecond} {
+			t.Run(fmt.Sprint(roundTrips[2], ", ", writeAge, " after a write"), func(t *testing.T) {
+				s := newFallbackScenario(t, roundTrips)
+				leader := s.getLeader()
+				s.clients.sendWrite(leader, adminSubject, newGrantWrite(s.newOperationID(), model.Query{
+					Subject: "user:other", Action: action, Resource: "wiki",
+				}, time.Hour), ignoreWrite)
+				s.runFor(writeAge)
+				testutil.RequireNoError(t, verifyFallbackLatency(s, leader))
+			})
+		}
+	}
 }

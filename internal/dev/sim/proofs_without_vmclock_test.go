@@ -168,11 +168,10 @@ func TestChecksWithoutALeaseDoNotAllocate(t *testing.T) {
 	})
 }
 
-// With a site down, every interval counts the evidence that crosses the stalled link. A quorum round
-// cannot use earlier evidence, so it may report a wide interval, but not where that makes a grant uncertain.
+// With a site down, every interval counts the evidence that crosses the stalled link.
 func TestNetworkStallMakesNoValidGrantUncertainWithoutVMClock(t *testing.T) {
 	const maxLead, grantInterval, loadDuration = 100 * time.Millisecond, 50 * time.Millisecond, 4 * time.Second
-	runWithEachProof(t, func(_ *testing.T, s scenario, isConfirmed bool) {
+	runWithEachProof(t, func(_ *testing.T, s scenario, _ bool) {
 		survivors, loadStart := s.getMachines("a1", "a2", "c1"), s.now+3*time.Second
 		for offset := time.Duration(0); offset < loadDuration; offset += grantInterval {
 			query, delay := model.Query{Subject: fmt.Sprint("user:", int64(offset)), Action: action, Resource: "wiki"}, loadStart+offset-s.now
@@ -183,7 +182,7 @@ func TestNetworkStallMakesNoValidGrantUncertainWithoutVMClock(t *testing.T) {
 			verify := func(check protocol.Check) {
 				lead, remaining := check.Interval.Latest.Sub(s.getTrueTime()), expiry.Sub(s.getTrueTime())
 				isUncertain := remaining > maxLead && check.Decision.Reason != pb.Reason_ALLOWED
-				if check.Err == nil && remaining > 0 && (isUncertain || isConfirmed && lead > maxLead) {
+				if check.Err == nil && (isUncertain || lead > maxLead) {
 					s.recordFailure("a check answered %v %v before the expiry, with an upper bound %v ahead", check.Decision.Reason, remaining, lead)
 				}
 			}
@@ -202,4 +201,35 @@ func TestNetworkStallMakesNoValidGrantUncertainWithoutVMClock(t *testing.T) {
 		}
 		s.runFor(2 * time.Second)
 	})
+}
+
+// Delayed replies make the evidence from before a short freeze look more precise than that of a quorum round after it.
+func TestRetainedEvidenceHidesNoFreezeFromAQuorumRound(t *testing.T) {
+	const freezeDuration, replyDelay = 250 * time.Millisecond, 280 * time.Millisecond
+	s := newScenario(t, Options{Seed: 1, MayFreeze: true})
+	frozen := s.getMachine("c1")
+	s.requireGrant(frozen, time.Hour)
+	s.runFor(time.Second)
+	frozen.clockFaulty, frozen.process.paused = true, true
+	frozen.stopTimebases()
+	s.network.intercept = func(path link, _ *wire.Envelope) bool {
+		if path.to == frozen.name {
+			s.network.lastArrival[path] = s.now + replyDelay
+		}
+		return false
+	}
+	s.runFor(freezeDuration)
+	frozen.startTimebases()
+	frozen.setWitnessFault(witness.Fault{Offset: -freezeDuration})
+	frozen.process.resumeExecution()
+	answerCount := 0
+	s.streamChecks([]*machine{frozen}, time.Second, func(_ *machine, check protocol.Check) {
+		if check.Err == nil {
+			answerCount++
+		}
+	}, modeUnary)
+	s.runFor(2 * time.Second)
+	if answerCount == 0 {
+		t.Error("no check was answered, so no interval was verified")
+	}
 }

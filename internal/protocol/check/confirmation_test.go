@@ -2,8 +2,11 @@ package check
 
 import (
 	"testing"
+	"time"
 
 	"polaris.example/grantd/internal/base/testutil"
+	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/protocol/clock"
 	"polaris.example/grantd/internal/protocol/confirmation"
 )
 
@@ -20,4 +23,16 @@ func TestCallExpectsAConfirmationOnlyWhileOneIsCertainToEndItsWait(t *testing.T)
 	testutil.RequireEqual(t, "without confirmers", wait.ExpectsConfirmation(&confirmation.Result{Round: 4}), false)
 	wait.ObserveConfirmation(&answered)
 	testutil.RequireEqual(t, "while it waits for the apply of the confirmed index", wait.ExpectsConfirmation(&answered), false)
+}
+
+func TestBoundOfTheArrivalOmitsOnlyTimeThatBothTimebasesSawPass(t *testing.T) {
+	const latest = model.Time(time.Hour)
+	var arrived arrival
+	now := clock.Reading{Host: 9 * time.Second, Counter: 1200 * time.Millisecond}
+	testutil.RequireEqual(t, "bound without a reading", arrived.getLatestTime(latest, now), latest)
+	arrived.observeReading(clock.Reading{Host: time.Second, Counter: time.Second})
+	arrived.observeReading(now)
+	if omitted := latest.Sub(arrived.getLatestTime(latest, now)); omitted < 199*time.Millisecond || omitted >= 200*time.Millisecond {
+		t.Errorf("the bound omits %v, expected 200ms less the drift", omitted)
+	}
 }

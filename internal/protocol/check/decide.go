@@ -36,6 +36,7 @@ func (v *View) tryChecks(
 ) bool {
 	batch.Wait.startAttempt(v)
 	now := readClocks()
+	batch.Wait.arrival.observeReading(now)
 	before, failure := v.getProof(batch, now)
 	if failure != nil {
 		return batch.Fail(failure)

@@ -25,6 +25,9 @@ func (c *Check) acceptsProof(p *freshness.Proof) bool {
 type arrival struct {
 	// firstRound is the first lease round that was sent after it.
 	firstRound uint64
+	// reading is that of the first attempt at a check, if hasReading.
+	reading    clock.Reading
+	hasReading bool
 	// confirmation is a refusal until the confirmers have answered a request that was sent after it.
 	confirmation confirmation.Reply
 }
@@ -33,6 +36,23 @@ func (a *arrival) observeView(view *View) {
 	if a.firstRound == 0 {
 		a.firstRound = view.SentRound + 1
 	}
+}
+
+func (a *arrival) observeReading(now clock.Reading) {
+	if !a.hasReading {
+		a.reading, a.hasReading = now, true
+	}
+}
+
+// getLatestTime returns an upper bound of the time of the arrival. latest is an upper bound of the time at now.
+func (a *arrival) getLatestTime(latest model.Time, now clock.Reading) model.Time {
+	if a.hasReading {
+		latest = latest.Add(-now.MinElapsedSince(a.reading))
+	}
+	if !a.confirmation.IsRefusal() {
+		latest = min(latest, a.confirmation.Interval.Latest)
+	}
+	return latest
 }
 
 // selectProofKind returns the strongest proof that v has for a call. With a Lease, unobserved is the time that only the caller saw pass.
@@ -79,9 +99,11 @@ func (v *View) getProof(batch *Batch, now clock.Reading) (freshness.Proof, *apie
 	if confirmed := &batch.Wait.arrival.confirmation; kind == freshness.Confirmation {
 		horizon.Index = max(horizon.Index, confirmed.ReadIndex)
 		interval = confirmed.CoverInterval(v.narrowOwnInterval(interval, now), v.Floor)
-	} else if kind == freshness.QuorumRound && !confirmed.IsRefusal() && !batch.hasQuorumCheck() {
-		// The call has waited for an index. Its confirmation still bounds the time, often better than a delayed round does.
-		interval.Latest = min(interval.Latest, max(confirmed.Interval.Latest, v.narrowOwnInterval(interval, now).Latest))
+	} else if kind == freshness.QuorumRound && v.MayFreeze && !batch.hasQuorumCheck() {
+		// A delayed round has an upper bound far ahead. The retained evidence bounds the present time unless this machine has
+		// been frozen, and the round bounds the time of the arrival in any case, so the higher of the two lies after the arrival.
+		arrivedBy := batch.Wait.arrival.getLatestTime(v.Estimate.GetReportedLatest(interval, now), now)
+		interval.Latest = min(interval.Latest, max(arrivedBy, v.narrowOwnInterval(interval, now).Latest))
 	}
 	return freshness.Proof{
 		Kind:           kind,

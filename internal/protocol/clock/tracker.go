@@ -45,6 +45,8 @@ type source struct {
 	latest  sample
 	// round is the lease round whose reply carried latest. Unused for the local witness.
 	round uint64
+	// inheritedAge is by how much an earlier reply with the same observation has raised the maxAge of latest.
+	inheritedAge time.Duration
 	// retained is latest, or an earlier sample with a lower upper bound. Unused for the local witness.
 	retained      sample
 	retainedRound uint64
@@ -262,7 +264,7 @@ func (t *Tracker) ObserveRemote(node string, signed *wire.Evidence, round uint64
 	next.reading = now
 	next.maxAge = model.AddSaturating(next.maxAge, now.MaxElapsedSince(roundSentAt))
 
-	previous := origin.latest
+	previous, reportedAge := origin.latest, next.maxAge
 	isSameBoot := previous.observation != nil && previous.observation.GetBootId() == next.observation.GetBootId()
 	switch {
 	case isSameBoot && next.observation.GetSequence() < previous.observation.GetSequence():
@@ -279,7 +281,7 @@ func (t *Tracker) ObserveRemote(node string, signed *wire.Evidence, round uint64
 		next.key = key
 	}
 	origin.latest, origin.round = next, round
-	origin.hasStep = hasStep
+	origin.hasStep, origin.inheritedAge = hasStep, next.maxAge-reportedAge
 	origin.updateRetained()
 }
 

@@ -20,6 +20,8 @@ type upperBound struct {
 	latest model.Time
 	maxAge time.Duration
 	round  uint64
+	// reportedLatest is the result of findReportedLatest.
+	reportedLatest model.Time
 }
 
 // updateRetained replaces the retained sample by the latest one, unless it is more precise and consistent with that.
@@ -54,7 +56,34 @@ func (t *Tracker) findUpperBound(estimate *Estimate) upperBound {
 	if !hasQuorum || result.latest.Add(minNarrowing) >= estimate.hull.Latest {
 		return upperBound{}
 	}
+	result.reportedLatest = t.findReportedLatest(estimate)
 	return result
+}
+
+// findReportedLatest returns the highest upper bound among the evidence that estimate counts, each with the age that its
+// latest reply gives it. That reply is as reliable as one with a new observation, whatever delayed an earlier reply.
+func (t *Tracker) findReportedLatest(estimate *Estimate) model.Time {
+	latest := estimate.localLatest
+	for index := range t.remotes {
+		switch origin := &t.remotes[index]; {
+		case !origin.isVoter || origin.round < estimate.round:
+		case origin.hasStep:
+			return estimate.hull.Latest
+		default:
+			counted := origin.latest.advanceTo(estimate.reading)
+			latest = max(latest, counted.getInterval().Latest.Add(-origin.inheritedAge))
+		}
+	}
+	return latest
+}
+
+// GetReportedLatest returns an upper bound of the time at now that rests only on the rounds from GetRound on.
+// interval is a result of GetInterval at now.
+func (e *Estimate) GetReportedLatest(interval model.Interval, now Reading) model.Time {
+	if e.retained.round == 0 {
+		return interval.Latest
+	}
+	return min(interval.Latest, e.retained.reportedLatest.Add(now.MaxElapsedSince(e.reading)))
 }
 
 // NarrowInterval lowers the upper bound of a result of GetInterval at now, for a check under a lease. If mayFreeze,

@@ -71,6 +71,18 @@ func (r *Raft) copyToPartner(message *raftpb.Message) {
 	}
 }
 
+// ObserveApplied commits the entry that the voter raftID has applied at index, if hash shows that this log has the same one.
+// The partner of a leader that has stopped would otherwise lack the last pair commit, and with it every proof, until the election.
+func (r *Raft) ObserveApplied(raftID, index, hash uint64) {
+	if index <= r.appends.metadata.Commit || hash == 0 || r.leader != nil || !earlycommit.UsesPairCommits(r.member.Quorum) {
+		return
+	}
+	voter, term := membership.FindMember(r.member.Membership, raftID), r.knownLeader.Term
+	if voter != nil && voter.Role != wire.Member_LEARNER && hash == r.disk.GetEntryHash(index, term) {
+		r.earlyCommits.AddCommit(&wire.ConditionalCommit{Term: term, Index: index, Hash: hash})
+	}
+}
+
 // relayCommit passes commit, whose condition holds, to the check replicas that this voter relays for.
 func (r *Raft) relayCommit(commit *wire.ConditionalCommit) {
 	if !earlycommit.UsesPairCommits(r.member.Quorum) {
