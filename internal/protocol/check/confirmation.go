@@ -69,7 +69,8 @@ func (w *Wait) GetRequiredRound(result *confirmation.Result) uint64 {
 	return w.round
 }
 
-// ExpectsConfirmation reports whether a later result of the Asker of result is certain to follow, so that the call needs no news of the View.
+// ExpectsConfirmation reports whether the Asker of result is certain to have a later result for the call.
+// Until then, the call needs no new View.
 func (w *Wait) ExpectsConfirmation(result *confirmation.Result) bool {
 	return w.confirmationRound != 0 && w.index == 0 && result.HasConfirmers
 }
