@@ -83,7 +83,9 @@ of CPU time, and so did the linter, the simulator and `build_tests`. Now one com
 
 | Option | Result |
 |---|---|
-| Continue all steps of the first phase during the unit tests | Rejected on paper: the mutants write gigabytes, which delays the `fsync` of a test whatever their priority. |
+| Continue all steps of the first phase during the unit tests | Rejected: the mutants write gigabytes, which can delay the `fsync` of a test whatever their priority. The tests of `ops/admin` took 126 s while the machine was busy with builds, and 14 s soon after. |
 | Run anything beside the clusters | Rejected on paper, for the reasons at the top of this file. |
 | **Continue the models and the simulator at the lowest priority during the unit tests** | They only compute. They also get half as many processes as there are cores, instead of eight. |
 | **Install the programs of `test_integration` in the first phase** | Moves 39 s out of the serial steps. |
+| **Run the unit tests with and without the race detector together** | The step without it took 141 s for about 760 s of CPU time. |
+| A slot for every three cores, which gives `test_integration` ten instead of eight | Not done, because it reduces the margin for a host that withholds CPU time. By estimate it would save two minutes. With a slot for every two cores of an overloaded machine, no test failed in one run of five packages and most of `test/faults`. |
