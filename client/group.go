@@ -12,7 +12,7 @@ func (c *Client) CreateGroup(ctx context.Context, request *pb.CreateGroupRequest
 	return c.runWrite(ctx, &pb.Write{Operation: &pb.Write_CreateGroup{CreateGroup: request}})
 }
 
-// DeleteGroup ends a group's grants and memberships. Its name cannot be used again.
+// DeleteGroup ends a group's grants and memberships. Only CreateGroup with ReuseName can use its name again.
 func (c *Client) DeleteGroup(ctx context.Context, request *pb.DeleteGroupRequest) (*pb.WriteResult, error) {
 	return c.runWrite(ctx, &pb.Write{Operation: &pb.Write_DeleteGroup{DeleteGroup: request}})
 }

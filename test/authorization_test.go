@@ -272,6 +272,8 @@ func (f *authorizationFixture) listGroupCases() []authorizationCase {
 		{"PutCondition", &pb.PutConditionRequest{Name: name, Expression: "true"}, admins},
 		{"ListConditions", &pb.ListConditionsRequest{}, authenticated},
 		{"DeleteCondition", &pb.DeleteConditionRequest{Name: name}, admins},
+		{"SetOwner", &pb.SetOwnerRequest{Items: []string{"group " + name}, Owner: name}, admins},
+		{"ListOwnedItems", &pb.ListOwnedItemsRequest{}, withAdmins(roleAuditor)},
 		{"AtomicWrite", &pb.AtomicWriteRequest{Writes: []*pb.AtomicStep{
 			{Operation: &pb.AtomicStep_PutCondition{PutCondition: &pb.PutConditionRequest{Name: name, Expression: "true"}}},
 		}}, admins},

@@ -772,6 +772,8 @@ const (
 	PolicyService_PutCondition_FullMethodName    = "/grantd.v1.PolicyService/PutCondition"
 	PolicyService_DeleteCondition_FullMethodName = "/grantd.v1.PolicyService/DeleteCondition"
 	PolicyService_ListConditions_FullMethodName  = "/grantd.v1.PolicyService/ListConditions"
+	PolicyService_SetOwner_FullMethodName        = "/grantd.v1.PolicyService/SetOwner"
+	PolicyService_ListOwnedItems_FullMethodName  = "/grantd.v1.PolicyService/ListOwnedItems"
 )
 
 // PolicyServiceClient is the client API for PolicyService service.
@@ -792,6 +794,10 @@ type PolicyServiceClient interface {
 	DeleteCondition(ctx context.Context, in *DeleteConditionRequest, opts ...grpc.CallOption) (*WriteResult, error)
 	// Returns one page of conditions, to any caller.
 	ListConditions(ctx context.Context, in *ListConditionsRequest, opts ...grpc.CallOption) (*ListConditionsResponse, error)
+	// Records which configuration file manages named objects, as "grantd apply" does. Requires the admin role.
+	SetOwner(ctx context.Context, in *SetOwnerRequest, opts ...grpc.CallOption) (*WriteResult, error)
+	// Returns one page of the named objects that have an owner. Requires the auditor role.
+	ListOwnedItems(ctx context.Context, in *ListOwnedItemsRequest, opts ...grpc.CallOption) (*ListOwnedItemsResponse, error)
 }
 
 type policyServiceClient struct {
@@ -862,6 +868,26 @@ func (c *policyServiceClient) ListConditions(ctx context.Context, in *ListCondit
 	return out, nil
 }
 
+func (c *policyServiceClient) SetOwner(ctx context.Context, in *SetOwnerRequest, opts ...grpc.CallOption) (*WriteResult, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(WriteResult)
+	err := c.cc.Invoke(ctx, PolicyService_SetOwner_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *policyServiceClient) ListOwnedItems(ctx context.Context, in *ListOwnedItemsRequest, opts ...grpc.CallOption) (*ListOwnedItemsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListOwnedItemsResponse)
+	err := c.cc.Invoke(ctx, PolicyService_ListOwnedItems_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // PolicyServiceServer is the server API for PolicyService service.
 // All implementations must embed UnimplementedPolicyServiceServer
 // for forward compatibility.
@@ -880,6 +906,10 @@ type PolicyServiceServer interface {
 	DeleteCondition(context.Context, *DeleteConditionRequest) (*WriteResult, error)
 	// Returns one page of conditions, to any caller.
 	ListConditions(context.Context, *ListConditionsRequest) (*ListConditionsResponse, error)
+	// Records which configuration file manages named objects, as "grantd apply" does. Requires the admin role.
+	SetOwner(context.Context, *SetOwnerRequest) (*WriteResult, error)
+	// Returns one page of the named objects that have an owner. Requires the auditor role.
+	ListOwnedItems(context.Context, *ListOwnedItemsRequest) (*ListOwnedItemsResponse, error)
 	mustEmbedUnimplementedPolicyServiceServer()
 }
 
@@ -907,6 +937,12 @@ func (UnimplementedPolicyServiceServer) DeleteCondition(context.Context, *Delete
 }
 func (UnimplementedPolicyServiceServer) ListConditions(context.Context, *ListConditionsRequest) (*ListConditionsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListConditions not implemented")
+}
+func (UnimplementedPolicyServiceServer) SetOwner(context.Context, *SetOwnerRequest) (*WriteResult, error) {
+	return nil, status.Error(codes.Unimplemented, "method SetOwner not implemented")
+}
+func (UnimplementedPolicyServiceServer) ListOwnedItems(context.Context, *ListOwnedItemsRequest) (*ListOwnedItemsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListOwnedItems not implemented")
 }
 func (UnimplementedPolicyServiceServer) mustEmbedUnimplementedPolicyServiceServer() {}
 func (UnimplementedPolicyServiceServer) testEmbeddedByValue()                       {}
@@ -1037,6 +1073,42 @@ func _PolicyService_ListConditions_Handler(srv interface{}, ctx context.Context,
 	return interceptor(ctx, in, info, handler)
 }
 
+func _PolicyService_SetOwner_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SetOwnerRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PolicyServiceServer).SetOwner(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: PolicyService_SetOwner_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PolicyServiceServer).SetOwner(ctx, req.(*SetOwnerRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _PolicyService_ListOwnedItems_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListOwnedItemsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PolicyServiceServer).ListOwnedItems(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: PolicyService_ListOwnedItems_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PolicyServiceServer).ListOwnedItems(ctx, req.(*ListOwnedItemsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // PolicyService_ServiceDesc is the grpc.ServiceDesc for PolicyService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -1067,6 +1139,14 @@ var PolicyService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListConditions",
 			Handler:    _PolicyService_ListConditions_Handler,
+		},
+		{
+			MethodName: "SetOwner",
+			Handler:    _PolicyService_SetOwner_Handler,
+		},
+		{
+			MethodName: "ListOwnedItems",
+			Handler:    _PolicyService_ListOwnedItems_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},
@@ -1103,7 +1183,7 @@ const (
 type GroupServiceClient interface {
 	// Creates an empty group. Requires the admin role, or the provisioner role if it names no other administrator.
 	CreateGroup(ctx context.Context, in *CreateGroupRequest, opts ...grpc.CallOption) (*WriteResult, error)
-	// Ends a group's grants and memberships. Its name cannot be used again.
+	// Ends a group's grants and memberships. Only CreateGroup with reuse_name can use its name again.
 	// Requires the admin role, or a provisioner that administers the group.
 	DeleteGroup(ctx context.Context, in *DeleteGroupRequest, opts ...grpc.CallOption) (*WriteResult, error)
 	// Lets a caller add and remove the members of a group. Requires the admin role.
@@ -1349,7 +1429,7 @@ func (c *groupServiceClient) ListDirectoryEntries(ctx context.Context, in *ListD
 type GroupServiceServer interface {
 	// Creates an empty group. Requires the admin role, or the provisioner role if it names no other administrator.
 	CreateGroup(context.Context, *CreateGroupRequest) (*WriteResult, error)
-	// Ends a group's grants and memberships. Its name cannot be used again.
+	// Ends a group's grants and memberships. Only CreateGroup with reuse_name can use its name again.
 	// Requires the admin role, or a provisioner that administers the group.
 	DeleteGroup(context.Context, *DeleteGroupRequest) (*WriteResult, error)
 	// Lets a caller add and remove the members of a group. Requires the admin role.

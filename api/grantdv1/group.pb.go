@@ -125,7 +125,9 @@ type Membership struct {
 	Reason       string                 `protobuf:"bytes,8,opt,name=reason,proto3" json:"reason,omitempty"`
 	CreatedIndex uint64                 `protobuf:"varint,9,opt,name=created_index,json=createdIndex,proto3" json:"created_index,omitempty"`
 	// The log index that removed the member, revoked its subject or deleted one of the groups; 0 if none did.
-	RevokedIndex  uint64 `protobuf:"varint,10,opt,name=revoked_index,json=revokedIndex,proto3" json:"revoked_index,omitempty"`
+	RevokedIndex uint64 `protobuf:"varint,10,opt,name=revoked_index,json=revokedIndex,proto3" json:"revoked_index,omitempty"`
+	// The label of the configuration file that created the membership, if any.
+	Owner         string `protobuf:"bytes,40,opt,name=owner,proto3" json:"owner,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -230,6 +232,13 @@ func (x *Membership) GetRevokedIndex() uint64 {
 	return 0
 }
 
+func (x *Membership) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
+}
+
 // ActionSet is a named set of actions that grants and entitlements refer to.
 type ActionSet struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -237,6 +246,7 @@ type ActionSet struct {
 	// Sorted and free of duplicates.
 	Actions       []string `protobuf:"bytes,2,rep,name=actions,proto3" json:"actions,omitempty"`
 	ChangedIndex  uint64   `protobuf:"varint,3,opt,name=changed_index,json=changedIndex,proto3" json:"changed_index,omitempty"`
+	Deleted       bool     `protobuf:"varint,40,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -292,14 +302,24 @@ func (x *ActionSet) GetChangedIndex() uint64 {
 	return 0
 }
 
+func (x *ActionSet) GetDeleted() bool {
+	if x != nil {
+		return x.Deleted
+	}
+	return false
+}
+
 type CreateGroupRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	OperationId string                 `protobuf:"bytes,1,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
-	// A name that no group has had.
-	Group         string      `protobuf:"bytes,2,opt,name=group,proto3" json:"group,omitempty"`
-	Description   string      `protobuf:"bytes,3,opt,name=description,proto3" json:"description,omitempty"`
-	Admins        *Principals `protobuf:"bytes,4,opt,name=admins,proto3" json:"admins,omitempty"`
-	Reason        string      `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
+	// A name that no group has had, unless reuse_name is set.
+	Group       string      `protobuf:"bytes,2,opt,name=group,proto3" json:"group,omitempty"`
+	Description string      `protobuf:"bytes,3,opt,name=description,proto3" json:"description,omitempty"`
+	Admins      *Principals `protobuf:"bytes,4,opt,name=admins,proto3" json:"admins,omitempty"`
+	Reason      string      `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
+	// Accepts the name of a deleted group, none of whose access returns. Requires the admin role. The write is refused until
+	// RemoveMember has ended each of that group's memberships, and no entitlement or directory entry names it.
+	ReuseName     bool `protobuf:"varint,40,opt,name=reuse_name,json=reuseName,proto3" json:"reuse_name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -367,6 +387,13 @@ func (x *CreateGroupRequest) GetReason() string {
 		return x.Reason
 	}
 	return ""
+}
+
+func (x *CreateGroupRequest) GetReuseName() bool {
+	if x != nil {
+		return x.ReuseName
+	}
+	return false
 }
 
 type DeleteGroupRequest struct {
@@ -523,6 +550,8 @@ type AddMemberRequest struct {
 	Reason    string                 `protobuf:"bytes,8,opt,name=reason,proto3" json:"reason,omitempty"`
 	// Set for a membership that comes from another system. Requires expires_at.
 	ImportOptions *ImportOptions `protobuf:"bytes,9,opt,name=import_options,json=importOptions,proto3" json:"import_options,omitempty"`
+	// A label by which a configuration file finds what it has created. It confers no authority.
+	Owner         string `protobuf:"bytes,40,opt,name=owner,proto3" json:"owner,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -620,14 +649,23 @@ func (x *AddMemberRequest) GetImportOptions() *ImportOptions {
 	return nil
 }
 
+func (x *AddMemberRequest) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
+}
+
 type RemoveMemberRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	OperationId string                 `protobuf:"bytes,1,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
 	Group       string                 `protobuf:"bytes,2,opt,name=group,proto3" json:"group,omitempty"`
 	// Give exactly one of subject and member_group.
-	Subject       string `protobuf:"bytes,3,opt,name=subject,proto3" json:"subject,omitempty"`
-	MemberGroup   string `protobuf:"bytes,4,opt,name=member_group,json=memberGroup,proto3" json:"member_group,omitempty"`
-	Reason        string `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
+	Subject     string `protobuf:"bytes,3,opt,name=subject,proto3" json:"subject,omitempty"`
+	MemberGroup string `protobuf:"bytes,4,opt,name=member_group,json=memberGroup,proto3" json:"member_group,omitempty"`
+	Reason      string `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
+	// If set, only the memberships with this owner end.
+	Owner         string `protobuf:"bytes,40,opt,name=owner,proto3" json:"owner,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -693,6 +731,13 @@ func (x *RemoveMemberRequest) GetMemberGroup() string {
 func (x *RemoveMemberRequest) GetReason() string {
 	if x != nil {
 		return x.Reason
+	}
+	return ""
+}
+
+func (x *RemoveMemberRequest) GetOwner() string {
+	if x != nil {
+		return x.Owner
 	}
 	return ""
 }
@@ -928,8 +973,10 @@ type ListGroupsRequest struct {
 	// Selects the groups that name this subject as an administrator. Any caller may give its own,
 	// which also selects the groups that name a group of its credential.
 	Administrator string `protobuf:"bytes,4,opt,name=administrator,proto3" json:"administrator,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Also lists the deleted groups.
+	IncludeDeleted bool `protobuf:"varint,40,opt,name=include_deleted,json=includeDeleted,proto3" json:"include_deleted,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ListGroupsRequest) Reset() {
@@ -988,6 +1035,13 @@ func (x *ListGroupsRequest) GetAdministrator() string {
 		return x.Administrator
 	}
 	return ""
+}
+
+func (x *ListGroupsRequest) GetIncludeDeleted() bool {
+	if x != nil {
+		return x.IncludeDeleted
+	}
+	return false
 }
 
 type ListGroupsResponse struct {
@@ -1061,7 +1115,9 @@ type ListMembershipsRequest struct {
 	// Selects the members whose name contains this text, in any letter case.
 	MemberContains string `protobuf:"bytes,8,opt,name=member_contains,json=memberContains,proto3" json:"member_contains,omitempty"`
 	// Selects the memberships that this subject added. Without a group or a member, it searches all and requires the auditor role.
-	Issuer        string `protobuf:"bytes,9,opt,name=issuer,proto3" json:"issuer,omitempty"`
+	Issuer string `protobuf:"bytes,9,opt,name=issuer,proto3" json:"issuer,omitempty"`
+	// Selects the memberships with this owner.
+	Owner         string `protobuf:"bytes,40,opt,name=owner,proto3" json:"owner,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1159,6 +1215,13 @@ func (x *ListMembershipsRequest) GetIssuer() string {
 	return ""
 }
 
+func (x *ListMembershipsRequest) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
+}
+
 type ListMembershipsResponse struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Memberships []*Membership          `protobuf:"bytes,1,rep,name=memberships,proto3" json:"memberships,omitempty"`
@@ -1215,10 +1278,12 @@ func (x *ListMembershipsResponse) GetNextPageToken() string {
 type ListActionSetsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Default 100, at most 1,000.
-	PageSize      uint32 `protobuf:"varint,1,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
-	PageToken     string `protobuf:"bytes,2,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PageSize  uint32 `protobuf:"varint,1,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	PageToken string `protobuf:"bytes,2,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	// Also lists the deleted sets.
+	IncludeDeleted bool `protobuf:"varint,40,opt,name=include_deleted,json=includeDeleted,proto3" json:"include_deleted,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ListActionSetsRequest) Reset() {
@@ -1263,6 +1328,13 @@ func (x *ListActionSetsRequest) GetPageToken() string {
 		return x.PageToken
 	}
 	return ""
+}
+
+func (x *ListActionSetsRequest) GetIncludeDeleted() bool {
+	if x != nil {
+		return x.IncludeDeleted
+	}
+	return false
 }
 
 type ListActionSetsResponse struct {
@@ -1390,7 +1462,7 @@ const file_grantd_v1_group_proto_rawDesc = "" +
 	"\x06admins\x18\x03 \x01(\v2\x15.grantd.v1.PrincipalsR\x06admins\x12\x18\n" +
 	"\acreator\x18\x04 \x01(\tR\acreator\x12#\n" +
 	"\rcreated_index\x18\x05 \x01(\x04R\fcreatedIndex\x12#\n" +
-	"\rdeleted_index\x18\x06 \x01(\x04R\fdeletedIndex\"\xf4\x02\n" +
+	"\rdeleted_index\x18\x06 \x01(\x04R\fdeletedIndex\"\x8a\x03\n" +
 	"\n" +
 	"Membership\x12#\n" +
 	"\rmembership_id\x18\x01 \x01(\tR\fmembershipId\x12\x14\n" +
@@ -1405,17 +1477,21 @@ const file_grantd_v1_group_proto_rawDesc = "" +
 	"\x06reason\x18\b \x01(\tR\x06reason\x12#\n" +
 	"\rcreated_index\x18\t \x01(\x04R\fcreatedIndex\x12#\n" +
 	"\rrevoked_index\x18\n" +
-	" \x01(\x04R\frevokedIndex\"^\n" +
+	" \x01(\x04R\frevokedIndex\x12\x14\n" +
+	"\x05owner\x18( \x01(\tR\x05owner\"x\n" +
 	"\tActionSet\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aactions\x18\x02 \x03(\tR\aactions\x12#\n" +
-	"\rchanged_index\x18\x03 \x01(\x04R\fchangedIndex\"\xb6\x01\n" +
+	"\rchanged_index\x18\x03 \x01(\x04R\fchangedIndex\x12\x18\n" +
+	"\adeleted\x18( \x01(\bR\adeleted\"\xd5\x01\n" +
 	"\x12CreateGroupRequest\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12 \n" +
 	"\vdescription\x18\x03 \x01(\tR\vdescription\x12-\n" +
 	"\x06admins\x18\x04 \x01(\v2\x15.grantd.v1.PrincipalsR\x06admins\x12\x16\n" +
-	"\x06reason\x18\x05 \x01(\tR\x06reason\"e\n" +
+	"\x06reason\x18\x05 \x01(\tR\x06reason\x12\x1d\n" +
+	"\n" +
+	"reuse_name\x18( \x01(\bR\treuseName\"e\n" +
 	"\x12DeleteGroupRequest\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12\x16\n" +
@@ -1425,7 +1501,7 @@ const file_grantd_v1_group_proto_rawDesc = "" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12\x18\n" +
 	"\asubject\x18\x03 \x01(\tR\asubject\x12)\n" +
 	"\x10credential_group\x18\x04 \x01(\tR\x0fcredentialGroup\x12\x16\n" +
-	"\x06reason\x18\x05 \x01(\tR\x06reason\"\x84\x03\n" +
+	"\x06reason\x18\x05 \x01(\tR\x06reason\"\x9a\x03\n" +
 	"\x10AddMemberRequest\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12\x18\n" +
@@ -1437,13 +1513,15 @@ const file_grantd_v1_group_proto_rawDesc = "" +
 	"\n" +
 	"not_before\x18\a \x01(\v2\x1a.google.protobuf.TimestampR\tnotBefore\x12\x16\n" +
 	"\x06reason\x18\b \x01(\tR\x06reason\x12?\n" +
-	"\x0eimport_options\x18\t \x01(\v2\x18.grantd.v1.ImportOptionsR\rimportOptions\"\xa3\x01\n" +
+	"\x0eimport_options\x18\t \x01(\v2\x18.grantd.v1.ImportOptionsR\rimportOptions\x12\x14\n" +
+	"\x05owner\x18( \x01(\tR\x05owner\"\xb9\x01\n" +
 	"\x13RemoveMemberRequest\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12\x18\n" +
 	"\asubject\x18\x03 \x01(\tR\asubject\x12!\n" +
 	"\fmember_group\x18\x04 \x01(\tR\vmemberGroup\x12\x16\n" +
-	"\x06reason\x18\x05 \x01(\tR\x06reason\"\xd2\x01\n" +
+	"\x06reason\x18\x05 \x01(\tR\x06reason\x12\x14\n" +
+	"\x05owner\x18( \x01(\tR\x05owner\"\xd2\x01\n" +
 	"\x10ActionSetRequest\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -1466,16 +1544,17 @@ const file_grantd_v1_group_proto_rawDesc = "" +
 	"\bgrant_id\x18\x01 \x01(\tR\agrantId\x12\x18\n" +
 	"\aactions\x18\x02 \x03(\tR\aactions\x12\x1f\n" +
 	"\vaction_sets\x18\x03 \x03(\tR\n" +
-	"actionSets\"\x8b\x01\n" +
+	"actionSets\"\xb4\x01\n" +
 	"\x11ListGroupsRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x1b\n" +
 	"\tpage_size\x18\x02 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
 	"page_token\x18\x03 \x01(\tR\tpageToken\x12$\n" +
-	"\radministrator\x18\x04 \x01(\tR\radministrator\"f\n" +
+	"\radministrator\x18\x04 \x01(\tR\radministrator\x12'\n" +
+	"\x0finclude_deleted\x18( \x01(\bR\x0eincludeDeleted\"f\n" +
 	"\x12ListGroupsResponse\x12(\n" +
 	"\x06groups\x18\x01 \x03(\v2\x10.grantd.v1.GroupR\x06groups\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xc0\x02\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xd6\x02\n" +
 	"\x16ListMembershipsRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12!\n" +
@@ -1486,14 +1565,16 @@ const file_grantd_v1_group_proto_rawDesc = "" +
 	"page_token\x18\x06 \x01(\tR\tpageToken\x12+\n" +
 	"\x11include_inherited\x18\a \x01(\bR\x10includeInherited\x12'\n" +
 	"\x0fmember_contains\x18\b \x01(\tR\x0ememberContains\x12\x16\n" +
-	"\x06issuer\x18\t \x01(\tR\x06issuer\"z\n" +
+	"\x06issuer\x18\t \x01(\tR\x06issuer\x12\x14\n" +
+	"\x05owner\x18( \x01(\tR\x05owner\"z\n" +
 	"\x17ListMembershipsResponse\x127\n" +
 	"\vmemberships\x18\x01 \x03(\v2\x15.grantd.v1.MembershipR\vmemberships\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"S\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"|\n" +
 	"\x15ListActionSetsRequest\x12\x1b\n" +
 	"\tpage_size\x18\x01 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x02 \x01(\tR\tpageToken\"w\n" +
+	"page_token\x18\x02 \x01(\tR\tpageToken\x12'\n" +
+	"\x0finclude_deleted\x18( \x01(\bR\x0eincludeDeleted\"w\n" +
 	"\x16ListActionSetsResponse\x125\n" +
 	"\vaction_sets\x18\x01 \x03(\v2\x14.grantd.v1.ActionSetR\n" +
 	"actionSets\x12&\n" +

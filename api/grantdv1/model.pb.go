@@ -62,8 +62,10 @@ type Grant struct {
 	Condition string `protobuf:"bytes,20,opt,name=condition,proto3" json:"condition,omitempty"`
 	// The conditions of the grant's ancestors, sorted.
 	InheritedConditions []string `protobuf:"bytes,21,rep,name=inherited_conditions,json=inheritedConditions,proto3" json:"inherited_conditions,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The label of the configuration file that created the grant, if any.
+	Owner         string `protobuf:"bytes,40,opt,name=owner,proto3" json:"owner,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Grant) Reset() {
@@ -241,6 +243,13 @@ func (x *Grant) GetInheritedConditions() []string {
 		return x.InheritedConditions
 	}
 	return nil
+}
+
+func (x *Grant) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
 }
 
 // ImportOptions makes a grant idempotent by content, without a retry window. A
@@ -494,7 +503,7 @@ var File_grantd_v1_model_proto protoreflect.FileDescriptor
 
 const file_grantd_v1_model_proto_rawDesc = "" +
 	"\n" +
-	"\x15grantd/v1/model.proto\x12\tgrantd.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xf2\x05\n" +
+	"\x15grantd/v1/model.proto\x12\tgrantd.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x88\x06\n" +
 	"\x05Grant\x12\x19\n" +
 	"\bgrant_id\x18\x01 \x01(\tR\agrantId\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x1a\n" +
@@ -521,7 +530,8 @@ const file_grantd_v1_model_proto_rawDesc = "" +
 	"\x0emembership_ids\x18\x12 \x03(\tR\rmembershipIds\x12!\n" +
 	"\flost_actions\x18\x13 \x03(\tR\vlostActions\x12\x1c\n" +
 	"\tcondition\x18\x14 \x01(\tR\tcondition\x121\n" +
-	"\x14inherited_conditions\x18\x15 \x03(\tR\x13inheritedConditions\"\x8d\x01\n" +
+	"\x14inherited_conditions\x18\x15 \x03(\tR\x13inheritedConditions\x12\x14\n" +
+	"\x05owner\x18( \x01(\tR\x05owner\"\x8d\x01\n" +
 	"\rImportOptions\x12B\n" +
 	"\x0flast_expires_at\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\rlastExpiresAt\x128\n" +
 	"\x18include_revoked_subjects\x18\x02 \x01(\bR\x16includeRevokedSubjects\"[\n" +

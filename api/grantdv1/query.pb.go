@@ -143,8 +143,10 @@ type ListGrantsRequest struct {
 	IncludeInherited bool `protobuf:"varint,12,opt,name=include_inherited,json=includeInherited,proto3" json:"include_inherited,omitempty"`
 	// With action_set, also selects the delegations and elevations that have an action through that set.
 	IncludeDerived bool `protobuf:"varint,13,opt,name=include_derived,json=includeDerived,proto3" json:"include_derived,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Selects the grants with this owner.
+	Owner         string `protobuf:"bytes,40,opt,name=owner,proto3" json:"owner,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListGrantsRequest) Reset() {
@@ -266,6 +268,13 @@ func (x *ListGrantsRequest) GetIncludeDerived() bool {
 		return x.IncludeDerived
 	}
 	return false
+}
+
+func (x *ListGrantsRequest) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
 }
 
 type ListGrantsResponse struct {
@@ -747,7 +756,7 @@ const file_grantd_v1_query_proto_rawDesc = "" +
 	"\bgrant_id\x18\x01 \x01(\tR\agrantId\"P\n" +
 	"\x10GetGrantResponse\x12&\n" +
 	"\x05grant\x18\x01 \x01(\v2\x10.grantd.v1.GrantR\x05grant\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xb6\x03\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xcc\x03\n" +
 	"\x11ListGrantsRequest\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x1a\n" +
 	"\bresource\x18\x02 \x01(\tR\bresource\x12&\n" +
@@ -764,7 +773,8 @@ const file_grantd_v1_query_proto_rawDesc = "" +
 	" \x01(\tR\tactionSet\x12\x16\n" +
 	"\x06issuer\x18\v \x01(\tR\x06issuer\x12+\n" +
 	"\x11include_inherited\x18\f \x01(\bR\x10includeInherited\x12'\n" +
-	"\x0finclude_derived\x18\r \x01(\bR\x0eincludeDerived\"|\n" +
+	"\x0finclude_derived\x18\r \x01(\bR\x0eincludeDerived\x12\x14\n" +
+	"\x05owner\x18( \x01(\tR\x05owner\"|\n" +
 	"\x12ListGrantsResponse\x12(\n" +
 	"\x06grants\x18\x01 \x03(\v2\x10.grantd.v1.GrantR\x06grants\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12\x14\n" +

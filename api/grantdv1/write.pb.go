@@ -150,7 +150,9 @@ type GrantRequest struct {
 	// Beside or in place of actions. The grant follows later changes of these sets.
 	ActionSets []string `protobuf:"bytes,17,rep,name=action_sets,json=actionSets,proto3" json:"action_sets,omitempty"`
 	// The name of a condition. The grant and its delegations allow only the checks for which it holds.
-	Condition     string `protobuf:"bytes,18,opt,name=condition,proto3" json:"condition,omitempty"`
+	Condition string `protobuf:"bytes,18,opt,name=condition,proto3" json:"condition,omitempty"`
+	// A label by which a configuration file finds what it has created. It confers no authority.
+	Owner         string `protobuf:"bytes,40,opt,name=owner,proto3" json:"owner,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -272,6 +274,13 @@ func (x *GrantRequest) GetActionSets() []string {
 func (x *GrantRequest) GetCondition() string {
 	if x != nil {
 		return x.Condition
+	}
+	return ""
+}
+
+func (x *GrantRequest) GetOwner() string {
+	if x != nil {
+		return x.Owner
 	}
 	return ""
 }
@@ -1425,6 +1434,7 @@ type Write struct {
 	//	*Write_DeleteDenyRule
 	//	*Write_PutCondition
 	//	*Write_DeleteCondition
+	//	*Write_SetOwner
 	//	*Write_AtomicWrite
 	//	*Write_MigrateDelegations
 	Operation     isWrite_Operation `protobuf_oneof:"operation"`
@@ -1919,6 +1929,15 @@ func (x *Write) GetDeleteCondition() *DeleteConditionRequest {
 	return nil
 }
 
+func (x *Write) GetSetOwner() *SetOwnerRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*Write_SetOwner); ok {
+			return x.SetOwner
+		}
+	}
+	return nil
+}
+
 func (x *Write) GetAtomicWrite() *AtomicWriteRequest {
 	if x != nil {
 		if x, ok := x.Operation.(*Write_AtomicWrite); ok {
@@ -2141,6 +2160,10 @@ type Write_DeleteCondition struct {
 	DeleteCondition *DeleteConditionRequest `protobuf:"bytes,83,opt,name=delete_condition,json=deleteCondition,proto3,oneof"`
 }
 
+type Write_SetOwner struct {
+	SetOwner *SetOwnerRequest `protobuf:"bytes,90,opt,name=set_owner,json=setOwner,proto3,oneof"`
+}
+
 type Write_AtomicWrite struct {
 	AtomicWrite *AtomicWriteRequest `protobuf:"bytes,84,opt,name=atomic_write,json=atomicWrite,proto3,oneof"`
 }
@@ -2248,6 +2271,8 @@ func (*Write_DeleteDenyRule) isWrite_Operation() {}
 func (*Write_PutCondition) isWrite_Operation() {}
 
 func (*Write_DeleteCondition) isWrite_Operation() {}
+
+func (*Write_SetOwner) isWrite_Operation() {}
 
 func (*Write_AtomicWrite) isWrite_Operation() {}
 
@@ -3163,7 +3188,7 @@ var File_grantd_v1_write_proto protoreflect.FileDescriptor
 
 const file_grantd_v1_write_proto_rawDesc = "" +
 	"\n" +
-	"\x15grantd/v1/write.proto\x12\tgrantd.v1\x1a google/protobuf/descriptor.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17grantd/v1/cluster.proto\x1a\x19grantd/v1/directory.proto\x1a\x19grantd/v1/elevation.proto\x1a\x15grantd/v1/group.proto\x1a\x15grantd/v1/model.proto\x1a\x16grantd/v1/person.proto\x1a\x16grantd/v1/policy.proto\x1a\x15grantd/v1/quota.proto\"\xfd\x03\n" +
+	"\x15grantd/v1/write.proto\x12\tgrantd.v1\x1a google/protobuf/descriptor.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17grantd/v1/cluster.proto\x1a\x19grantd/v1/directory.proto\x1a\x19grantd/v1/elevation.proto\x1a\x15grantd/v1/group.proto\x1a\x15grantd/v1/model.proto\x1a\x15grantd/v1/owner.proto\x1a\x16grantd/v1/person.proto\x1a\x16grantd/v1/policy.proto\x1a\x15grantd/v1/quota.proto\"\x93\x04\n" +
 	"\fGrantRequest\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x1a\n" +
@@ -3180,7 +3205,8 @@ const file_grantd_v1_write_proto_rawDesc = "" +
 	"\x05group\x18\x10 \x01(\tR\x05group\x12\x1f\n" +
 	"\vaction_sets\x18\x11 \x03(\tR\n" +
 	"actionSets\x12\x1c\n" +
-	"\tcondition\x18\x12 \x01(\tR\tcondition\"\xe7\x03\n" +
+	"\tcondition\x18\x12 \x01(\tR\tcondition\x12\x14\n" +
+	"\x05owner\x18( \x01(\tR\x05owner\"\xe7\x03\n" +
 	"\x0fDelegateRequest\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x1a\n" +
@@ -3281,7 +3307,7 @@ const file_grantd_v1_write_proto_rawDesc = "" +
 	"\x05Audit\x12\x15\n" +
 	"\x11AUDIT_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aROUTINE\x10\x01\x12\f\n" +
-	"\bSECURITY\x10\x02\"\xd1\"\n" +
+	"\bSECURITY\x10\x02\"\x98#\n" +
 	"\x05Write\x12;\n" +
 	"\x05grant\x18\x01 \x01(\v2\x17.grantd.v1.GrantRequestB\n" +
 	"\xa2\x9f\x19\x06\b\x01\x10\x01\x18\x01H\x00R\x05grant\x12D\n" +
@@ -3387,7 +3413,9 @@ const file_grantd_v1_write_proto_rawDesc = "" +
 	"\rput_condition\x18R \x01(\v2\x1e.grantd.v1.PutConditionRequestB\n" +
 	"\xa2\x9f\x19\x06\b\x01\x10\x02\x18\x05H\x00R\fputCondition\x12Z\n" +
 	"\x10delete_condition\x18S \x01(\v2!.grantd.v1.DeleteConditionRequestB\n" +
-	"\xa2\x9f\x19\x06\b\x02\x10\x02\x18\x05H\x00R\x0fdeleteCondition\x12N\n" +
+	"\xa2\x9f\x19\x06\b\x02\x10\x02\x18\x05H\x00R\x0fdeleteCondition\x12E\n" +
+	"\tset_owner\x18Z \x01(\v2\x1a.grantd.v1.SetOwnerRequestB\n" +
+	"\xa2\x9f\x19\x06\b\x01\x10\x01\x18\x05H\x00R\bsetOwner\x12N\n" +
 	"\fatomic_write\x18T \x01(\v2\x1d.grantd.v1.AtomicWriteRequestB\n" +
 	"\xa2\x9f\x19\x06\b\x01\x10\x01\x18\x05H\x00R\vatomicWrite\x12c\n" +
 	"\x13migrate_delegations\x18$ \x01(\v2$.grantd.v1.MigrateDelegationsRequestB\n" +
@@ -3537,14 +3565,15 @@ var file_grantd_v1_write_proto_goTypes = []any{
 	(*DeleteDenyRuleRequest)(nil),        // 58: grantd.v1.DeleteDenyRuleRequest
 	(*PutConditionRequest)(nil),          // 59: grantd.v1.PutConditionRequest
 	(*DeleteConditionRequest)(nil),       // 60: grantd.v1.DeleteConditionRequest
-	(*MigrateDelegationsRequest)(nil),    // 61: grantd.v1.MigrateDelegationsRequest
-	(*Grant)(nil),                        // 62: grantd.v1.Grant
-	(*Error)(nil),                        // 63: grantd.v1.Error
-	(*Entitlement)(nil),                  // 64: grantd.v1.Entitlement
-	(*AccessRequest)(nil),                // 65: grantd.v1.AccessRequest
-	(*Membership)(nil),                   // 66: grantd.v1.Membership
-	(*DenyRule)(nil),                     // 67: grantd.v1.DenyRule
-	(*descriptorpb.FieldOptions)(nil),    // 68: google.protobuf.FieldOptions
+	(*SetOwnerRequest)(nil),              // 61: grantd.v1.SetOwnerRequest
+	(*MigrateDelegationsRequest)(nil),    // 62: grantd.v1.MigrateDelegationsRequest
+	(*Grant)(nil),                        // 63: grantd.v1.Grant
+	(*Error)(nil),                        // 64: grantd.v1.Error
+	(*Entitlement)(nil),                  // 65: grantd.v1.Entitlement
+	(*AccessRequest)(nil),                // 66: grantd.v1.AccessRequest
+	(*Membership)(nil),                   // 67: grantd.v1.Membership
+	(*DenyRule)(nil),                     // 68: grantd.v1.DenyRule
+	(*descriptorpb.FieldOptions)(nil),    // 69: google.protobuf.FieldOptions
 }
 var file_grantd_v1_write_proto_depIdxs = []int32{
 	28,  // 0: grantd.v1.GrantRequest.ttl:type_name -> google.protobuf.Duration
@@ -3620,41 +3649,42 @@ var file_grantd_v1_write_proto_depIdxs = []int32{
 	58,  // 70: grantd.v1.Write.delete_deny_rule:type_name -> grantd.v1.DeleteDenyRuleRequest
 	59,  // 71: grantd.v1.Write.put_condition:type_name -> grantd.v1.PutConditionRequest
 	60,  // 72: grantd.v1.Write.delete_condition:type_name -> grantd.v1.DeleteConditionRequest
-	21,  // 73: grantd.v1.Write.atomic_write:type_name -> grantd.v1.AtomicWriteRequest
-	61,  // 74: grantd.v1.Write.migrate_delegations:type_name -> grantd.v1.MigrateDelegationsRequest
-	62,  // 75: grantd.v1.WriteResult.grant:type_name -> grantd.v1.Grant
-	29,  // 76: grantd.v1.WriteResult.time_floor:type_name -> google.protobuf.Timestamp
-	63,  // 77: grantd.v1.WriteResult.error:type_name -> grantd.v1.Error
-	64,  // 78: grantd.v1.WriteResult.entitlement:type_name -> grantd.v1.Entitlement
-	65,  // 79: grantd.v1.WriteResult.request:type_name -> grantd.v1.AccessRequest
-	19,  // 80: grantd.v1.WriteResult.removal:type_name -> grantd.v1.Removal
-	66,  // 81: grantd.v1.WriteResult.membership:type_name -> grantd.v1.Membership
-	67,  // 82: grantd.v1.WriteResult.deny_rule:type_name -> grantd.v1.DenyRule
-	18,  // 83: grantd.v1.WriteResult.results:type_name -> grantd.v1.WriteResult
-	17,  // 84: grantd.v1.BatchWriteRequest.writes:type_name -> grantd.v1.Write
-	23,  // 85: grantd.v1.BatchWriteRequest.preconditions:type_name -> grantd.v1.Precondition
-	22,  // 86: grantd.v1.AtomicWriteRequest.writes:type_name -> grantd.v1.AtomicStep
-	23,  // 87: grantd.v1.AtomicWriteRequest.preconditions:type_name -> grantd.v1.Precondition
-	2,   // 88: grantd.v1.AtomicStep.grant:type_name -> grantd.v1.GrantRequest
-	3,   // 89: grantd.v1.AtomicStep.delegate:type_name -> grantd.v1.DelegateRequest
-	6,   // 90: grantd.v1.AtomicStep.revoke:type_name -> grantd.v1.RevokeRequest
-	42,  // 91: grantd.v1.AtomicStep.create_group:type_name -> grantd.v1.CreateGroupRequest
-	32,  // 92: grantd.v1.AtomicStep.add_member:type_name -> grantd.v1.AddMemberRequest
-	31,  // 93: grantd.v1.AtomicStep.remove_member:type_name -> grantd.v1.RemoveMemberRequest
-	45,  // 94: grantd.v1.AtomicStep.put_action_set:type_name -> grantd.v1.ActionSetRequest
-	57,  // 95: grantd.v1.AtomicStep.put_deny_rule:type_name -> grantd.v1.PutDenyRuleRequest
-	58,  // 96: grantd.v1.AtomicStep.delete_deny_rule:type_name -> grantd.v1.DeleteDenyRuleRequest
-	59,  // 97: grantd.v1.AtomicStep.put_condition:type_name -> grantd.v1.PutConditionRequest
-	60,  // 98: grantd.v1.AtomicStep.delete_condition:type_name -> grantd.v1.DeleteConditionRequest
-	18,  // 99: grantd.v1.BatchWriteResponse.results:type_name -> grantd.v1.WriteResult
-	27,  // 100: grantd.v1.RecordAuthorityScopesRequest.scopes:type_name -> grantd.v1.AuthorityScope
-	68,  // 101: grantd.v1.declaration:extendee -> google.protobuf.FieldOptions
-	16,  // 102: grantd.v1.declaration:type_name -> grantd.v1.WriteDeclaration
-	103, // [103:103] is the sub-list for method output_type
-	103, // [103:103] is the sub-list for method input_type
-	102, // [102:103] is the sub-list for extension type_name
-	101, // [101:102] is the sub-list for extension extendee
-	0,   // [0:101] is the sub-list for field type_name
+	61,  // 73: grantd.v1.Write.set_owner:type_name -> grantd.v1.SetOwnerRequest
+	21,  // 74: grantd.v1.Write.atomic_write:type_name -> grantd.v1.AtomicWriteRequest
+	62,  // 75: grantd.v1.Write.migrate_delegations:type_name -> grantd.v1.MigrateDelegationsRequest
+	63,  // 76: grantd.v1.WriteResult.grant:type_name -> grantd.v1.Grant
+	29,  // 77: grantd.v1.WriteResult.time_floor:type_name -> google.protobuf.Timestamp
+	64,  // 78: grantd.v1.WriteResult.error:type_name -> grantd.v1.Error
+	65,  // 79: grantd.v1.WriteResult.entitlement:type_name -> grantd.v1.Entitlement
+	66,  // 80: grantd.v1.WriteResult.request:type_name -> grantd.v1.AccessRequest
+	19,  // 81: grantd.v1.WriteResult.removal:type_name -> grantd.v1.Removal
+	67,  // 82: grantd.v1.WriteResult.membership:type_name -> grantd.v1.Membership
+	68,  // 83: grantd.v1.WriteResult.deny_rule:type_name -> grantd.v1.DenyRule
+	18,  // 84: grantd.v1.WriteResult.results:type_name -> grantd.v1.WriteResult
+	17,  // 85: grantd.v1.BatchWriteRequest.writes:type_name -> grantd.v1.Write
+	23,  // 86: grantd.v1.BatchWriteRequest.preconditions:type_name -> grantd.v1.Precondition
+	22,  // 87: grantd.v1.AtomicWriteRequest.writes:type_name -> grantd.v1.AtomicStep
+	23,  // 88: grantd.v1.AtomicWriteRequest.preconditions:type_name -> grantd.v1.Precondition
+	2,   // 89: grantd.v1.AtomicStep.grant:type_name -> grantd.v1.GrantRequest
+	3,   // 90: grantd.v1.AtomicStep.delegate:type_name -> grantd.v1.DelegateRequest
+	6,   // 91: grantd.v1.AtomicStep.revoke:type_name -> grantd.v1.RevokeRequest
+	42,  // 92: grantd.v1.AtomicStep.create_group:type_name -> grantd.v1.CreateGroupRequest
+	32,  // 93: grantd.v1.AtomicStep.add_member:type_name -> grantd.v1.AddMemberRequest
+	31,  // 94: grantd.v1.AtomicStep.remove_member:type_name -> grantd.v1.RemoveMemberRequest
+	45,  // 95: grantd.v1.AtomicStep.put_action_set:type_name -> grantd.v1.ActionSetRequest
+	57,  // 96: grantd.v1.AtomicStep.put_deny_rule:type_name -> grantd.v1.PutDenyRuleRequest
+	58,  // 97: grantd.v1.AtomicStep.delete_deny_rule:type_name -> grantd.v1.DeleteDenyRuleRequest
+	59,  // 98: grantd.v1.AtomicStep.put_condition:type_name -> grantd.v1.PutConditionRequest
+	60,  // 99: grantd.v1.AtomicStep.delete_condition:type_name -> grantd.v1.DeleteConditionRequest
+	18,  // 100: grantd.v1.BatchWriteResponse.results:type_name -> grantd.v1.WriteResult
+	27,  // 101: grantd.v1.RecordAuthorityScopesRequest.scopes:type_name -> grantd.v1.AuthorityScope
+	69,  // 102: grantd.v1.declaration:extendee -> google.protobuf.FieldOptions
+	16,  // 103: grantd.v1.declaration:type_name -> grantd.v1.WriteDeclaration
+	104, // [104:104] is the sub-list for method output_type
+	104, // [104:104] is the sub-list for method input_type
+	103, // [103:104] is the sub-list for extension type_name
+	102, // [102:103] is the sub-list for extension extendee
+	0,   // [0:102] is the sub-list for field type_name
 }
 
 func init() { file_grantd_v1_write_proto_init() }
@@ -3667,6 +3697,7 @@ func file_grantd_v1_write_proto_init() {
 	file_grantd_v1_elevation_proto_init()
 	file_grantd_v1_group_proto_init()
 	file_grantd_v1_model_proto_init()
+	file_grantd_v1_owner_proto_init()
 	file_grantd_v1_person_proto_init()
 	file_grantd_v1_policy_proto_init()
 	file_grantd_v1_quota_proto_init()
@@ -3721,6 +3752,7 @@ func file_grantd_v1_write_proto_init() {
 		(*Write_DeleteDenyRule)(nil),
 		(*Write_PutCondition)(nil),
 		(*Write_DeleteCondition)(nil),
+		(*Write_SetOwner)(nil),
 		(*Write_AtomicWrite)(nil),
 		(*Write_MigrateDelegations)(nil),
 	}

@@ -51,7 +51,7 @@ func newGroupCreateCommand() *cobra.Command {
 }
 
 func newGroupDeleteCommand() *cobra.Command {
-	command := &cobra.Command{Use: "delete GROUP", Short: "End a group's grants and memberships; its name cannot be used again"}
+	command := &cobra.Command{Use: "delete GROUP", Short: "End a group's grants and memberships; only apply can use its name again"}
 	request := &pb.DeleteGroupRequest{}
 	addStoredGroupFlag(command, &request.Group)
 	addReasonFlag(command, &request.Reason)

@@ -63,6 +63,9 @@ func validateAtomicStep(write *pb.Write, earlier []*pb.Write) *apierror.Error {
 	if write.GetGrant().GetImportOptions() != nil || write.GetAddMember().GetImportOptions() != nil {
 		return apierror.NewInvalid("import_options", "cannot be part of an atomic batch")
 	}
+	if write.GetCreateGroup().GetReuseName() {
+		return apierror.NewInvalid("reuse_name", "cannot be part of an atomic batch")
+	}
 	for _, other := range earlier {
 		switch {
 		case write.GetAddMember().GetMemberGroup() != "" && other.GetAddMember().GetMemberGroup() != "":

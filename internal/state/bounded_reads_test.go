@@ -39,6 +39,7 @@ var boundedReads = []boundedRead{
 	{"GetRequest", "user1", `request_id: "REQUEST0"`, pointReadStepCount},
 	{"ListActionSets", "job", ``, pageReadStepCount},
 	{"ListActions", "grantee", `subject: "grantee" resource: "docs/a"`, searchReadStepCount},
+	{"ListOwnedItems", "admin", ``, pageReadStepCount},
 	{"ListConditions", "job", ``, pageReadStepCount},
 	{"ListDenyRules", "admin", ``, pageReadStepCount},
 	{"ListDirectoryEntries", "scim", `kind: GROUP`, pageReadStepCount},

@@ -124,6 +124,8 @@ func newOperation(write *pb.Write) execution.Operation {
 		return denyrules.NewDeleteDenyRule(request.DeleteDenyRule)
 	case *pb.Write_PutCondition:
 		return conditions.NewPutCondition(request.PutCondition)
+	case *pb.Write_SetOwner:
+		return accesscontrol.NewSetOwner(request.SetOwner)
 	case *pb.Write_DeleteCondition:
 		return conditions.NewDeleteCondition(request.DeleteCondition)
 	case *pb.Write_AtomicWrite:

@@ -735,6 +735,7 @@ type StoredGrant struct {
 	Condition        string `protobuf:"bytes,32,opt,name=condition,proto3" json:"condition,omitempty"`
 	// For display. Checks follow parent_key.
 	InheritedConditions []string `protobuf:"bytes,33,rep,name=inherited_conditions,json=inheritedConditions,proto3" json:"inherited_conditions,omitempty"`
+	Owner               string   `protobuf:"bytes,40,opt,name=owner,proto3" json:"owner,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -963,6 +964,13 @@ func (x *StoredGrant) GetInheritedConditions() []string {
 		return x.InheritedConditions
 	}
 	return nil
+}
+
+func (x *StoredGrant) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
 }
 
 // StoredSuspension is empty unless only a provisioner has suspended the subject.
@@ -3349,7 +3357,7 @@ const file_grantd_wire_v1_state_proto_rawDesc = "" +
 	"\bdistance\x18\x01 \x01(\rR\bdistance\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\rR\bposition\x12\"\n" +
 	"\rmin_age_nanos\x18\x03 \x01(\x03R\vminAgeNanos\x12\"\n" +
-	"\rmax_age_nanos\x18\x04 \x01(\x03R\vmaxAgeNanos\"\xa1\b\n" +
+	"\rmax_age_nanos\x18\x04 \x01(\x03R\vmaxAgeNanos\"\xb7\b\n" +
 	"\vStoredGrant\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x1a\n" +
 	"\bresource\x18\x02 \x01(\tR\bresource\x12\x18\n" +
@@ -3386,7 +3394,8 @@ const file_grantd_wire_v1_state_proto_rawDesc = "" +
 	"\x15requested_action_sets\x18\x1c \x03(\tR\x13requestedActionSets\x12,\n" +
 	"\x12created_unix_nanos\x18\x1d \x01(\x10R\x10createdUnixNanos\x12\x1c\n" +
 	"\tcondition\x18  \x01(\tR\tcondition\x121\n" +
-	"\x14inherited_conditions\x18! \x03(\tR\x13inheritedConditions\"\xd0\x01\n" +
+	"\x14inherited_conditions\x18! \x03(\tR\x13inheritedConditions\x12\x14\n" +
+	"\x05owner\x18( \x01(\tR\x05owner\"\xd0\x01\n" +
 	"\x10StoredSuspension\x12%\n" +
 	"\x0eby_provisioner\x18\x01 \x01(\bR\rbyProvisioner\x12 \n" +
 	"\vprovisioner\x18\x02 \x01(\tR\vprovisioner\x12(\n" +

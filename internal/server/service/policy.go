@@ -14,3 +14,7 @@ func (s *service) ListDenyRules(ctx context.Context, request *pb.ListDenyRulesRe
 func (s *service) ListConditions(ctx context.Context, request *pb.ListConditionsRequest) (*pb.ListConditionsResponse, error) {
 	return runQuery(ctx, s, (*queries.Reader).ListConditions, request)
 }
+
+func (s *service) ListOwnedItems(ctx context.Context, request *pb.ListOwnedItemsRequest) (*pb.ListOwnedItemsResponse, error) {
+	return runQuery(ctx, s, (*queries.Reader).ListOwnedItems, request)
+}

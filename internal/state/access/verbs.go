@@ -65,6 +65,13 @@ var (
 	DeleteCondition = newVerb("delete a condition", RoleAdmin)
 )
 
+// Configuration files.
+var (
+	SetOwner       = newVerb("set an owner", RoleAdmin)
+	ListOwnedItems = newVerb("list owned items", RoleAuditor)
+	ReuseGroupName = newVerb("reuse the name of a deleted group", RoleAdmin)
+)
+
 // Groups and people.
 var (
 	CreateGroup          = newVerb("create a group", RoleAdmin, RoleProvisioner)

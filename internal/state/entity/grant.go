@@ -99,7 +99,7 @@ func (g Grant) ToProto(revokedIndex uint64) *pb.Grant {
 		HasWildcards:    g.HasWildcards,
 		MembershipIds:   g.listMembershipIDs(),
 
-		Condition: g.Condition, InheritedConditions: g.InheritedConditions,
+		Condition: g.Condition, InheritedConditions: g.InheritedConditions, Owner: g.Owner,
 	}
 }
 
@@ -109,7 +109,7 @@ func (g Grant) ToMembership(revokedIndex uint64) *pb.Membership {
 	return &pb.Membership{
 		MembershipId: MembershipIDKind.FormatID(g.ID), Group: g.MemberOf, Subject: subject, MemberGroup: memberGroup,
 		NotBefore: g.GetValidity().NotBefore.ToProto(), ExpiresAt: g.GetValidity().ExpiresAt.ToProto(),
-		Issuer: g.Issuer, Reason: g.Reason, CreatedIndex: g.ID.GetIndex(), RevokedIndex: revokedIndex,
+		Issuer: g.Issuer, Reason: g.Reason, CreatedIndex: g.ID.GetIndex(), RevokedIndex: revokedIndex, Owner: g.Owner,
 	}
 }
 
@@ -128,7 +128,13 @@ func (g Grant) VisitListings(visit func(keyspace.Listing)) {
 	if g.MemberOf != "" {
 		visit(keyspace.NewListing(keyspace.ListingByGroup, g.MemberOf))
 		visit(keyspace.NewListing(keyspace.ListingByMember, g.Subject))
+		if g.Owner != "" {
+			visit(keyspace.NewListing(keyspace.ListingByMembershipOwner, g.Owner))
+		}
 		return
+	}
+	if g.Owner != "" {
+		visit(keyspace.NewListing(keyspace.ListingByGrantOwner, g.Owner))
 	}
 	visit(keyspace.NewListing(keyspace.ListingByResource, g.Resource))
 	// From format 2 on, which stores the bucket, an elevation is listed under its entitlement's root.

@@ -69,6 +69,19 @@ func (m Metered) ListMemberships(member, group string, at model.Horizon) []model
 	return r.listMemberships(member, group)
 }
 
+// HasMembers reports whether group has a direct membership that is neither revoked nor expired at the floor.
+func (m Metered) HasMembers(group string, at model.Horizon) bool {
+	defer m.index.leaveEpoch(m.index.enterEpoch())
+	r := newFloorReader(m.index, at)
+	defer m.countSearch(&r)
+	name := r.findName(model.GetGroupKey(group))
+	if name == 0 {
+		return false
+	}
+	node := r.arena.getGroup(name)
+	return r.hasLiveLink(reference(node.subjects.Load())) || r.hasLiveLink(reference(node.subgroups.Load()))
+}
+
 // CheckMembership refuses a new membership in group of member, a subject or a group key, if it would close a cycle or exceed
 // a limit. It is a call of the writer, at its latest horizon. For a group, it visits the live memberships above group.
 func (m Metered) CheckMembership(member, group string, at model.Horizon) *apierror.Error {

@@ -17,6 +17,7 @@ import (
 //	G name                             pb.Group
 //	H name                             wire.StoredGroupRoot
 //	K shard(1)                         wire.StoredDependencies
+//	M item                             pb.OwnedItem
 //	N                                  pb.DenyRule: only changed_index, that of the last end of a deny rule or a condition
 //	N name                             pb.DenyRule
 //	O name                             pb.Condition
@@ -65,6 +66,7 @@ const (
 	PrefixGroup              = 'G'
 	PrefixGroupRoot          = 'H'
 	PrefixDependencies       = 'K'
+	PrefixOwnedItem          = 'M'
 	PrefixDenyRule           = 'N'
 	PrefixCondition          = 'O'
 	PrefixQuota              = 'Q'

@@ -13,6 +13,9 @@ const (
 	// ListingByGroup and ListingByMember find memberships, which are also in ListingBySubject.
 	ListingByGroup  ListingKind = 'm'
 	ListingByMember ListingKind = 'n'
+	// ListingByGrantOwner and ListingByMembershipOwner find the records that have an owner.
+	ListingByGrantOwner      ListingKind = 'o'
+	ListingByMembershipOwner ListingKind = 'l'
 	// ListingByRequester and listingByPending find access requests.
 	// Reclamation relies on ListingByRequester following ListingBySubject.
 	ListingByRequester ListingKind = 't'

@@ -13,7 +13,8 @@ func (r *Reader) ListActionSets(_ *wire.Caller, request *pb.ListActionSetsReques
 		return nil, r.finishQuery(0, refusal)
 	}
 	r.view.ActionSets.ScanSets(request.GetPageToken(), func(set model.ActionSet, isDeleted bool) bool {
-		return result.addCandidate(&pb.ActionSet{Name: set.Name, Actions: set.Actions, ChangedIndex: set.ChangedIndex}, set.Name, !isDeleted)
+		listed := &pb.ActionSet{Name: set.Name, Actions: set.Actions, ChangedIndex: set.ChangedIndex, Deleted: isDeleted}
+		return result.addCandidate(listed, set.Name, !isDeleted || request.GetIncludeDeleted())
 	})
 	return &pb.ListActionSetsResponse{ActionSets: result.items, NextPageToken: result.nextToken}, r.finishQuery(r.summary.Index, nil)
 }

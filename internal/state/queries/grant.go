@@ -32,6 +32,7 @@ type grantFilter struct {
 	includeInactive   bool
 	// issuedBy has no listing, so it only narrows the candidates of the other fields.
 	issuedBy string
+	owner    string
 	// coveringPatterns has every resource of a grant that may cover coveredPath.
 	coveredPath      string
 	coveringPatterns []string
@@ -150,6 +151,7 @@ func (r *Reader) matchesFilter(g entity.Grant, filter grantFilter) bool {
 		(filter.delegator == nil || r.view.Grants.CanSeeGrant(filter.delegator, g)) &&
 		(g.Subject != filter.presentUser || !r.summary.Access.IsBeforeReuse(g.ID, g.Subject)) &&
 		(filter.resource == "" || g.Resource == filter.resource) &&
+		(filter.owner == "" || g.Owner == filter.owner) &&
 		(filter.issuedBy == "" || g.Issuer == filter.issuedBy) &&
 		(filter.coveredPath == "" || g.GetPattern().Covers(model.Pattern{Text: filter.coveredPath})) &&
 		(filter.parent.IsZero() || g.GetParentID() == filter.parent) &&
@@ -169,7 +171,8 @@ func (r *Reader) matchesActions(snapshot *index.Snapshot, g entity.Grant, reques
 // over the resource, as in authorizeFilter: a page token is the ID of a
 // candidate, so the caller must be allowed to see each one.
 func (r *Reader) walkCandidates(filter grantFilter, after model.ID) iter.Seq[entity.Grant] {
-	if filter.parent.IsZero() && filter.subject == "" && filter.resource == "" && filter.coveredPath == "" {
+	hasNoKey := filter.parent.IsZero() && filter.subject == "" && filter.resource == "" && filter.coveredPath == ""
+	if hasNoKey && filter.owner == "" {
 		return r.view.WalkAllGrants(after)
 	}
 	buckets := r.view.Listings.ListSearchedBuckets(true)
@@ -178,6 +181,8 @@ func (r *Reader) walkCandidates(filter grantFilter, after model.ID) iter.Seq[ent
 	}
 	byResource := keyspace.NewListing(keyspace.ListingByResource, filter.resource)
 	switch {
+	case hasNoKey:
+		return r.view.WalkGrants(r.view.Listings.MergeListing(buckets, keyspace.NewListing(keyspace.ListingByGrantOwner, filter.owner), after))
 	case !filter.parent.IsZero():
 		return r.view.WalkGrants(
 			r.view.Listings.MergeListing(buckets, keyspace.NewListing(keyspace.ListingByParent, filter.parent.String()), after),

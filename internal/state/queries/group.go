@@ -35,7 +35,7 @@ func (r *Reader) ListGroups(caller *wire.Caller, request *pb.ListGroupsRequest) 
 			skippedCount++
 			return skippedCount <= maxSearchedGroupCount
 		}
-		return result.addCandidate(group, group.Name, group.DeletedIndex == 0)
+		return result.addCandidate(group, group.Name, group.DeletedIndex == 0 || request.GetIncludeDeleted())
 	})
 	if skippedCount > maxSearchedGroupCount {
 		return nil, r.finishQuery(0, apierror.NewForField(apierror.LimitExceeded, "administrator",
@@ -49,7 +49,7 @@ func (r *Reader) ListGroups(caller *wire.Caller, request *pb.ListGroupsRequest) 
 
 // membershipFilter is a validated ListMembershipsRequest. Empty fields match everything.
 type membershipFilter struct {
-	member, group, issuer string
+	member, group, issuer, owner string
 	// memberText is in lower case.
 	memberText string
 	// ancestors, if set, has member and the groups that it is in.
@@ -60,7 +60,7 @@ type membershipFilter struct {
 // newMembershipFilter selects everything by default for an auditor, and the own memberships for any other caller.
 func (r *Reader) newMembershipFilter(caller *wire.Caller, request *pb.ListMembershipsRequest) (membershipFilter, *apierror.Error) {
 	filter := membershipFilter{
-		member: entity.GetMember(request), group: request.GetGroup(), issuer: request.GetIssuer(),
+		member: entity.GetMember(request), group: request.GetGroup(), issuer: request.GetIssuer(), owner: request.GetOwner(),
 		memberText: strings.ToLower(request.GetMemberContains()),
 	}
 	var failure *apierror.Error
@@ -87,7 +87,7 @@ func (r *Reader) newMembershipFilter(caller *wire.Caller, request *pb.ListMember
 func (f membershipFilter) matchesRecord(g entity.Grant) bool {
 	subject, memberGroup := g.SplitGrantee()
 	return g.MemberOf != "" && (f.member == "" || g.Subject == f.member || slices.Contains(f.ancestors, g.Subject)) &&
-		(f.group == "" || g.MemberOf == f.group) && (f.issuer == "" || g.Issuer == f.issuer) &&
+		(f.group == "" || g.MemberOf == f.group) && (f.issuer == "" || g.Issuer == f.issuer) && (f.owner == "" || g.Owner == f.owner) &&
 		strings.Contains(strings.ToLower(subject+memberGroup), f.memberText)
 }
 
@@ -101,6 +101,8 @@ func (r *Reader) walkMembershipCandidates(filter membershipFilter, includeInacti
 		listings = []keyspace.Listing{keyspace.NewListing(keyspace.ListingByMember, filter.member)}
 	case filter.group != "":
 		listings = []keyspace.Listing{keyspace.NewListing(keyspace.ListingByGroup, filter.group)}
+	case filter.owner != "":
+		listings = []keyspace.Listing{keyspace.NewListing(keyspace.ListingByMembershipOwner, filter.owner)}
 	default:
 		return r.view.WalkAllGrants(filter.after)
 	}

@@ -36,7 +36,7 @@ func (v visibilityRules) authorizeFilter(caller *wire.Caller, request *pb.ListGr
 	filter := grantFilter{
 		subject: entity.JoinGrantee(request.GetSubject(), request.GetGroup()), resource: request.GetResource(),
 		includeInactive: request.GetIncludeInactive(), coveredPath: request.GetCoveredPath(),
-		issuedBy: request.GetIssuer(),
+		issuedBy: request.GetIssuer(), owner: request.GetOwner(),
 	}
 	switch {
 	case request.GetParentGrantId() != "":

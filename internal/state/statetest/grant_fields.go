@@ -18,7 +18,7 @@ import (
 // FieldsOutsideChecks lists the fields of wire.StoredGrant on which no check depends.
 var FieldsOutsideChecks = []string{
 	"DelegationDepth", "Issuer", "Reason", "RequestKey", "BreakGlass", "Bucket", "RenewedUnixNanos", "CreatedUnixNanos",
-	"QuotaBytes", "IndirectIssuers", "Revocation", "RootOfGroup", "InheritedConditions",
+	"QuotaBytes", "IndirectIssuers", "Revocation", "RootOfGroup", "InheritedConditions", "Owner",
 }
 
 // storedNamesByAlias maps the field names of a grant's other representations to those of wire.StoredGrant.

@@ -69,3 +69,6 @@ func (w GrantWriter) RevokeGroupRoot(group string, revocation *wire.StoredRevoca
 		w.RevokeRoot(newGroupRoot(id, group), entity.MaxMaxTTL, revocation)
 	}
 }
+
+// DetachGroupRoot makes the next elevation through group create a new root. The revoked one stays until its reclamation.
+func (w GroupWriter) DetachGroupRoot(group string) { w.transaction.deleteValue(newGroupRootKey(group)) }

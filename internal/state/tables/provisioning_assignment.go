@@ -1,6 +1,8 @@
 package tables
 
 import (
+	"bytes"
+	"maps"
 	"slices"
 
 	pb "polaris.example/grantd/api/grantdv1"
@@ -44,6 +46,22 @@ func (w DirectoryWriter) CountInactiveAssignments(assignments *wire.StoredAssign
 // IndexAssignment lets queries find a user by group. It accompanies PutAssignments.
 func (w DirectoryWriter) IndexAssignment(group, userID string) {
 	w.transaction.putKey(newAssignmentKey(group, userID))
+}
+
+// HasAssignments reports whether any user is assigned to group, given the changes of this transaction.
+func (w DirectoryWriter) HasAssignments(group string) (exists bool) {
+	t, prefix := w.transaction, newAssignmentKey(group, "")
+	isDeletedByKey := map[string]bool{}
+	for _, c := range t.changes {
+		if bytes.HasPrefix(c.key, prefix) {
+			isDeletedByKey[string(c.key)] = c.isDelete
+		}
+	}
+	t.scanPrefix(prefix, func(key, _ []byte) bool {
+		exists = !isDeletedByKey[string(key)]
+		return !exists
+	})
+	return exists || slices.Contains(slices.Collect(maps.Values(isDeletedByKey)), false)
 }
 
 // RemoveAssignment accompanies every removal of a member, so that no later activation undoes it.

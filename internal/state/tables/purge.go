@@ -2,6 +2,7 @@ package tables
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -173,9 +174,11 @@ func (p purger) advanceTraversal() (hasSearched bool) {
 	p.stack = append(p.stack[:last:last], frame)
 	// The entries of a released bucket differ between replicas.
 	firstBucket := max(keyspace.Bucket(frame.Bucket), p.Summary.getLastReleasedBucket()+1)
-	switch {
+	switch group := cmp.Or(frame.AssignedGroup, frame.MemberOf); {
 	case frame.SweepsGroups:
 		p.advanceGroupSweep(frame)
+	case group != "" && p.Groups.GetGroup(group).DeletedIndex == 0:
+		p.popFrame() // The name has been reused, and the listing has the members of the new group.
 	case frame.AssignedGroup != "":
 		p.advanceAssignmentPurge(frame)
 	case p.HasRule(migration.PurgeSkipsEmptyBuckets):
@@ -235,7 +238,10 @@ func (p purger) popFrame() {
 		p.stack, p.buckets = nil, nil
 	}
 	if group, isGroup := model.ParseGroupKey(frame.Grantee); isGroup && p.HasRule(migration.DeletedGroupsArePurged) {
-		p.pushGroupMembers(group)
+		// A later group of the same name has its own purge, and the reuse of the name has revoked the earlier memberships.
+		if p.Groups.GetGroup(group).DeletedIndex <= entity.ParseOptionalID(frame.IdKey).GetIndex() {
+			p.pushGroupMembers(group)
+		}
 	}
 	// An entitlement's root stays until its end, because its grants from format 1 are not listed under it.
 	if frame.Grantee == "" && !frame.IsEntitlement {

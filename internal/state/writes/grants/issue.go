@@ -71,6 +71,9 @@ func deriveGrant(
 		Reason:             request.GetReason(),
 		Condition:          request.GetCondition(),
 	}
+	if root, isRoot := request.(grantOperation); isRoot {
+		stored.Owner = root.Owner
+	}
 	if !parent.IsZero() {
 		stored.ParentKey = parent.AppendKey(nil)
 	}
@@ -116,7 +119,7 @@ func NewGrant(request *pb.GrantRequest) execution.Operation {
 }
 
 func (o grantOperation) ValidateRequest() *apierror.Error {
-	return cmp.Or(validateGrantRequest(o), validation.RequireEnd(o, "grant"), ValidateImport(o))
+	return cmp.Or(validateGrantRequest(o), validation.RequireEnd(o, "grant"), ValidateImport(o), validation.ValidateOwner(o))
 }
 
 func (o grantOperation) ValidateProposal() *apierror.Error { return validateGrantWildcards(o) }

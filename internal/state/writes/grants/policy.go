@@ -1,6 +1,8 @@
 package grants
 
 import (
+	"cmp"
+
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/state/entity"
@@ -30,7 +32,9 @@ func findPolicyFeature(request grantRequest) string {
 	}
 }
 
-func (o grantOperation) FindFormat5Feature() string { return findPolicyFeature(o) }
+func (o grantOperation) FindFormat5Feature() string {
+	return cmp.Or(findPolicyFeature(o), validation.FindOwnerFeature(o))
+}
 
 func (o delegateOperation) FindFormat5Feature() string { return findPolicyFeature(o) }
 

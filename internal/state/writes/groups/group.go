@@ -41,7 +41,7 @@ func (o createGroupOperation) ValidateRequest() *apierror.Error {
 	)
 }
 
-// ExecuteWrite never reuses a name: scripts and exports that refer to the old group would give access to the new one.
+// ExecuteWrite reuses a name only on request: scripts and exports that refer to the old group would give access to the new one.
 func (o createGroupOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
 	e.Change.Group = o.Group
 	if refusal := e.Authorize(access.CreateGroup, access.Cluster); refusal != nil {
@@ -53,8 +53,10 @@ func (o createGroupOperation) ExecuteWrite(e *execution.Context) *apierror.Error
 		}
 	}
 	if other := e.Groups.GetGroup(o.Group); other.DeletedIndex != 0 {
-		return apierror.NewForField(apierror.FailedPrecondition, validation.GroupField,
-			"group %s was deleted, and a name is never used again", model.Quote(o.Group))
+		if refusal := o.checkNameReuse(e); refusal != nil {
+			return refusal
+		}
+		e.Groups.DetachGroupRoot(o.Group)
 	} else if other.CreatedIndex != 0 {
 		return apierror.NewForField(apierror.FailedPrecondition, validation.GroupField, "group %s already exists", model.Quote(o.Group))
 	}

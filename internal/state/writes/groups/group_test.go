@@ -85,7 +85,7 @@ func TestRefusedGroupWritesChangeNothing(t *testing.T) {
 		{"admin", `add_member {group: "sre" member_group: "old"` + ttl, apierror.NotFound, "deleted"},
 		{"admin", `remove_member {group: "SRE" subject: "alice"}`, apierror.NotFound, "no group"},
 		{"admin", `create_group {group: "sre"}`, apierror.FailedPrecondition, "exists"},
-		{"admin", `create_group {group: "old"}`, apierror.FailedPrecondition, "never used again"},
+		{"admin", `create_group {group: "old"}`, apierror.FailedPrecondition, "reuse_name"},
 		{"admin", `grant {group: "old" resource: "a" actions: "read"` + ttl, apierror.NotFound, "deleted"},
 		{"admin", `grant {subject: "\x01sre" resource: "a" actions: "read"` + ttl, apierror.InvalidArgument, "control"},
 		{"admin", `grant {subject: "bob" resource: "a" action_sets: "none"` + ttl, apierror.NotFound, "no action set"},

@@ -26,8 +26,14 @@ import (
 // maxParallelMembershipCount applies to one member in one group. It bounds the work of a removal.
 const maxParallelMembershipCount = 64
 
-func validateMemberRequest(request entity.MemberRequest) *apierror.Error {
+type memberRequest interface {
+	entity.MemberRequest
+	validation.OwnerRequest
+}
+
+func validateMemberRequest(request memberRequest) *apierror.Error {
 	return cmp.Or(
+		validation.ValidateOwner(request),
 		validation.ValidateStoredName(validation.GroupField, request.GetGroup()),
 		validation.ValidateGrantee(request.GetSubject(), validation.MemberGroupField, request.GetMemberGroup()),
 	)
@@ -44,6 +50,8 @@ func (o addMemberOperation) ValidateRequest() *apierror.Error {
 	return cmp.Or(validateMemberRequest(o), model.ValidateSubjectWildcards("subject", o.GetSubject()),
 		validation.ValidateValidity(o), validation.RequireEnd(o, "membership"), grants.ValidateImport(grants.ImportedMembership(o)))
 }
+
+func (o addMemberOperation) FindFormat5Feature() string { return validation.FindOwnerFeature(o) }
 
 func (o addMemberOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
 	e.Change.Group, e.Change.MemberGroup = o.Group, o.MemberGroup
@@ -79,6 +87,7 @@ func NewMembership(e *execution.Context, request *pb.AddMemberRequest, issuer st
 		ExpiresAtUnixNanos: int64(period.ExpiresAt),
 		Issuer:             issuer,
 		Reason:             request.Reason,
+		Owner:              request.Owner,
 	}}
 }
 
@@ -119,6 +128,8 @@ func NewRemoveMember(request *pb.RemoveMemberRequest) execution.Operation {
 
 func (o removeMemberOperation) ValidateRequest() *apierror.Error { return validateMemberRequest(o) }
 
+func (o removeMemberOperation) FindFormat5Feature() string { return validation.FindOwnerFeature(o) }
+
 // authorizeCaller lets a subject leave, and the administrators of either group end a nesting.
 // It accepts a deleted group, whose memberships count toward their members' limits until the purge.
 func (o removeMemberOperation) authorizeCaller(e *execution.Context) *apierror.Error {
@@ -137,14 +148,23 @@ func (o removeMemberOperation) ExecuteWrite(e *execution.Context) *apierror.Erro
 		return refusal
 	}
 	ids := e.Graph.ListMemberships(entity.GetMember(o), o.Group, e.Summary.GetHorizon())
+	if o.Owner != "" {
+		ids = slices.DeleteFunc(ids, func(id model.ID) bool {
+			membership, _ := e.Grants.FindMembership(id)
+			return membership.GetOwner() != o.Owner
+		})
+	}
 	slices.SortFunc(ids, model.ID.Compare)
 	for _, id := range ids {
 		if membership, exists := e.Grants.FindMembership(id); exists {
 			e.Grants.RevokeRecord(membership, e.NewRevocation())
 		}
 	}
-	wasAssigned := e.Directory.RemoveAssignment(o.Subject, o.Group)
-	e.Directory.RecordMemberRemoval(o)
+	wasAssigned := false
+	if o.Owner == "" {
+		wasAssigned = e.Directory.RemoveAssignment(o.Subject, o.Group)
+		e.Directory.RecordMemberRemoval(o)
+	}
 	e.HasNoEffect = len(ids) == 0 && !wasAssigned
 	if len(ids) > 0 {
 		e.Change.Kind = pb.Change_MEMBER_REMOVED
