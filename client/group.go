@@ -12,6 +12,11 @@ func (c *Client) CreateGroup(ctx context.Context, request *pb.CreateGroupRequest
 	return c.runWrite(ctx, &pb.Write{Operation: &pb.Write_CreateGroup{CreateGroup: request}})
 }
 
+// UpdateGroup replaces the description of a group.
+func (c *Client) UpdateGroup(ctx context.Context, request *pb.UpdateGroupRequest) (*pb.WriteResult, error) {
+	return c.runWrite(ctx, &pb.Write{Operation: &pb.Write_UpdateGroup{UpdateGroup: request}})
+}
+
 // DeleteGroup ends a group's grants and memberships. Only CreateGroup with ReuseName can use its name again.
 func (c *Client) DeleteGroup(ctx context.Context, request *pb.DeleteGroupRequest) (*pb.WriteResult, error) {
 	return c.runWrite(ctx, &pb.Write{Operation: &pb.Write_DeleteGroup{DeleteGroup: request}})

@@ -250,6 +250,7 @@ func (f *authorizationFixture) listGroupCases() []authorizationCase {
 		{"ListMemberships", &pb.ListMembershipsRequest{Subject: owner}, withAdmins(roleAuditor, roleOwner)},
 		{"RemoveMember", &pb.RemoveMemberRequest{Group: name, Subject: owner}, withAdmins(roleApprover, roleOwner)},
 		{"RemoveGroupAdmin", adminRequest, admins},
+		{"UpdateGroup", &pb.UpdateGroupRequest{Group: name}, admins},
 		{"DeleteGroup", &pb.DeleteGroupRequest{Group: name}, admins},
 		{"PutDirectoryEntry", &pb.PutDirectoryEntryRequest{
 			Entry: &pb.DirectoryEntry{Kind: pb.DirectoryEntry_GROUP, EntryId: name, Name: name, Target: name},

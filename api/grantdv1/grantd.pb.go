@@ -54,9 +54,10 @@ const file_grantd_v1_grantd_proto_rawDesc = "" +
 	"\x0fDeleteCondition\x12!.grantd.v1.DeleteConditionRequest\x1a\x16.grantd.v1.WriteResult\x12U\n" +
 	"\x0eListConditions\x12 .grantd.v1.ListConditionsRequest\x1a!.grantd.v1.ListConditionsResponse\x12>\n" +
 	"\bSetOwner\x12\x1a.grantd.v1.SetOwnerRequest\x1a\x16.grantd.v1.WriteResult\x12U\n" +
-	"\x0eListOwnedItems\x12 .grantd.v1.ListOwnedItemsRequest\x1a!.grantd.v1.ListOwnedItemsResponse2\xdc\v\n" +
+	"\x0eListOwnedItems\x12 .grantd.v1.ListOwnedItemsRequest\x1a!.grantd.v1.ListOwnedItemsResponse2\xa2\f\n" +
 	"\fGroupService\x12D\n" +
 	"\vCreateGroup\x12\x1d.grantd.v1.CreateGroupRequest\x1a\x16.grantd.v1.WriteResult\x12D\n" +
+	"\vUpdateGroup\x12\x1d.grantd.v1.UpdateGroupRequest\x1a\x16.grantd.v1.WriteResult\x12D\n" +
 	"\vDeleteGroup\x12\x1d.grantd.v1.DeleteGroupRequest\x1a\x16.grantd.v1.WriteResult\x12E\n" +
 	"\rAddGroupAdmin\x12\x1c.grantd.v1.GroupAdminRequest\x1a\x16.grantd.v1.WriteResult\x12H\n" +
 	"\x10RemoveGroupAdmin\x12\x1c.grantd.v1.GroupAdminRequest\x1a\x16.grantd.v1.WriteResult\x12@\n" +
@@ -135,72 +136,73 @@ var file_grantd_v1_grantd_proto_goTypes = []any{
 	(*SetOwnerRequest)(nil),                 // 22: grantd.v1.SetOwnerRequest
 	(*ListOwnedItemsRequest)(nil),           // 23: grantd.v1.ListOwnedItemsRequest
 	(*CreateGroupRequest)(nil),              // 24: grantd.v1.CreateGroupRequest
-	(*DeleteGroupRequest)(nil),              // 25: grantd.v1.DeleteGroupRequest
-	(*GroupAdminRequest)(nil),               // 26: grantd.v1.GroupAdminRequest
-	(*AddMemberRequest)(nil),                // 27: grantd.v1.AddMemberRequest
-	(*RemoveMemberRequest)(nil),             // 28: grantd.v1.RemoveMemberRequest
-	(*ListGroupsRequest)(nil),               // 29: grantd.v1.ListGroupsRequest
-	(*ListMembershipsRequest)(nil),          // 30: grantd.v1.ListMembershipsRequest
-	(*ActionSetRequest)(nil),                // 31: grantd.v1.ActionSetRequest
-	(*DeleteActionSetRequest)(nil),          // 32: grantd.v1.DeleteActionSetRequest
-	(*MigrateDelegationsRequest)(nil),       // 33: grantd.v1.MigrateDelegationsRequest
-	(*ListActionSetsRequest)(nil),           // 34: grantd.v1.ListActionSetsRequest
-	(*PutDirectoryEntryRequest)(nil),        // 35: grantd.v1.PutDirectoryEntryRequest
-	(*DeleteDirectoryEntryRequest)(nil),     // 36: grantd.v1.DeleteDirectoryEntryRequest
-	(*DeprovisionRequest)(nil),              // 37: grantd.v1.DeprovisionRequest
-	(*DirectoryMemberRequest)(nil),          // 38: grantd.v1.DirectoryMemberRequest
-	(*ListDirectoryEntriesRequest)(nil),     // 39: grantd.v1.ListDirectoryEntriesRequest
-	(*RoleRequest)(nil),                     // 40: grantd.v1.RoleRequest
-	(*ListRolesRequest)(nil),                // 41: grantd.v1.ListRolesRequest
-	(*SetQuotaRequest)(nil),                 // 42: grantd.v1.SetQuotaRequest
-	(*ListQuotasRequest)(nil),               // 43: grantd.v1.ListQuotasRequest
-	(*RevokeCertificateRequest)(nil),        // 44: grantd.v1.RevokeCertificateRequest
-	(*RevokeTokenRequest)(nil),              // 45: grantd.v1.RevokeTokenRequest
-	(*ListRevokedCertificatesRequest)(nil),  // 46: grantd.v1.ListRevokedCertificatesRequest
-	(*RetireAuthorityRequest)(nil),          // 47: grantd.v1.RetireAuthorityRequest
-	(*RecordAuthorityScopesRequest)(nil),    // 48: grantd.v1.RecordAuthorityScopesRequest
-	(*SuspensionRequest)(nil),               // 49: grantd.v1.SuspensionRequest
-	(*ListSuspendedSubjectsRequest)(nil),    // 50: grantd.v1.ListSuspendedSubjectsRequest
-	(*LinkSubjectRequest)(nil),              // 51: grantd.v1.LinkSubjectRequest
-	(*UnlinkSubjectRequest)(nil),            // 52: grantd.v1.UnlinkSubjectRequest
-	(*ConfirmPersonRequest)(nil),            // 53: grantd.v1.ConfirmPersonRequest
-	(*ListPeopleRequest)(nil),               // 54: grantd.v1.ListPeopleRequest
-	(*GetStatusRequest)(nil),                // 55: grantd.v1.GetStatusRequest
-	(*PutNodeRequest)(nil),                  // 56: grantd.v1.PutNodeRequest
-	(*RemoveNodeRequest)(nil),               // 57: grantd.v1.RemoveNodeRequest
-	(*ReportNodeKeysRequest)(nil),           // 58: grantd.v1.ReportNodeKeysRequest
-	(*AcceptDataLossRequest)(nil),           // 59: grantd.v1.AcceptDataLossRequest
-	(*ConfirmDisksRequest)(nil),             // 60: grantd.v1.ConfirmDisksRequest
-	(*StageNodeRequest)(nil),                // 61: grantd.v1.StageNodeRequest
-	(*AcceptGrantsRequest)(nil),             // 62: grantd.v1.AcceptGrantsRequest
-	(*AcceptTimeRequest)(nil),               // 63: grantd.v1.AcceptTimeRequest
-	(*WriteResult)(nil),                     // 64: grantd.v1.WriteResult
-	(*BatchWriteResponse)(nil),              // 65: grantd.v1.BatchWriteResponse
-	(*CheckResponse)(nil),                   // 66: grantd.v1.CheckResponse
-	(*BatchCheckResponse)(nil),              // 67: grantd.v1.BatchCheckResponse
-	(*CheckStreamResponse)(nil),             // 68: grantd.v1.CheckStreamResponse
-	(*ExplainResponse)(nil),                 // 69: grantd.v1.ExplainResponse
-	(*GetGrantResponse)(nil),                // 70: grantd.v1.GetGrantResponse
-	(*ListGrantsResponse)(nil),              // 71: grantd.v1.ListGrantsResponse
-	(*ListSubjectsResponse)(nil),            // 72: grantd.v1.ListSubjectsResponse
-	(*ListResourcesResponse)(nil),           // 73: grantd.v1.ListResourcesResponse
-	(*ListActionsResponse)(nil),             // 74: grantd.v1.ListActionsResponse
-	(*ListDenyRulesResponse)(nil),           // 75: grantd.v1.ListDenyRulesResponse
-	(*ListConditionsResponse)(nil),          // 76: grantd.v1.ListConditionsResponse
-	(*ListOwnedItemsResponse)(nil),          // 77: grantd.v1.ListOwnedItemsResponse
-	(*ListGroupsResponse)(nil),              // 78: grantd.v1.ListGroupsResponse
-	(*ListMembershipsResponse)(nil),         // 79: grantd.v1.ListMembershipsResponse
-	(*ListActionSetsResponse)(nil),          // 80: grantd.v1.ListActionSetsResponse
-	(*ListDirectoryEntriesResponse)(nil),    // 81: grantd.v1.ListDirectoryEntriesResponse
-	(*ListRolesResponse)(nil),               // 82: grantd.v1.ListRolesResponse
-	(*ListQuotasResponse)(nil),              // 83: grantd.v1.ListQuotasResponse
-	(*ListRevokedCertificatesResponse)(nil), // 84: grantd.v1.ListRevokedCertificatesResponse
-	(*ListSuspendedSubjectsResponse)(nil),   // 85: grantd.v1.ListSuspendedSubjectsResponse
-	(*ListPeopleResponse)(nil),              // 86: grantd.v1.ListPeopleResponse
-	(*GetStatusResponse)(nil),               // 87: grantd.v1.GetStatusResponse
-	(*AcceptDataLossResponse)(nil),          // 88: grantd.v1.AcceptDataLossResponse
-	(*ConfirmDisksResponse)(nil),            // 89: grantd.v1.ConfirmDisksResponse
-	(*StageNodeResponse)(nil),               // 90: grantd.v1.StageNodeResponse
+	(*UpdateGroupRequest)(nil),              // 25: grantd.v1.UpdateGroupRequest
+	(*DeleteGroupRequest)(nil),              // 26: grantd.v1.DeleteGroupRequest
+	(*GroupAdminRequest)(nil),               // 27: grantd.v1.GroupAdminRequest
+	(*AddMemberRequest)(nil),                // 28: grantd.v1.AddMemberRequest
+	(*RemoveMemberRequest)(nil),             // 29: grantd.v1.RemoveMemberRequest
+	(*ListGroupsRequest)(nil),               // 30: grantd.v1.ListGroupsRequest
+	(*ListMembershipsRequest)(nil),          // 31: grantd.v1.ListMembershipsRequest
+	(*ActionSetRequest)(nil),                // 32: grantd.v1.ActionSetRequest
+	(*DeleteActionSetRequest)(nil),          // 33: grantd.v1.DeleteActionSetRequest
+	(*MigrateDelegationsRequest)(nil),       // 34: grantd.v1.MigrateDelegationsRequest
+	(*ListActionSetsRequest)(nil),           // 35: grantd.v1.ListActionSetsRequest
+	(*PutDirectoryEntryRequest)(nil),        // 36: grantd.v1.PutDirectoryEntryRequest
+	(*DeleteDirectoryEntryRequest)(nil),     // 37: grantd.v1.DeleteDirectoryEntryRequest
+	(*DeprovisionRequest)(nil),              // 38: grantd.v1.DeprovisionRequest
+	(*DirectoryMemberRequest)(nil),          // 39: grantd.v1.DirectoryMemberRequest
+	(*ListDirectoryEntriesRequest)(nil),     // 40: grantd.v1.ListDirectoryEntriesRequest
+	(*RoleRequest)(nil),                     // 41: grantd.v1.RoleRequest
+	(*ListRolesRequest)(nil),                // 42: grantd.v1.ListRolesRequest
+	(*SetQuotaRequest)(nil),                 // 43: grantd.v1.SetQuotaRequest
+	(*ListQuotasRequest)(nil),               // 44: grantd.v1.ListQuotasRequest
+	(*RevokeCertificateRequest)(nil),        // 45: grantd.v1.RevokeCertificateRequest
+	(*RevokeTokenRequest)(nil),              // 46: grantd.v1.RevokeTokenRequest
+	(*ListRevokedCertificatesRequest)(nil),  // 47: grantd.v1.ListRevokedCertificatesRequest
+	(*RetireAuthorityRequest)(nil),          // 48: grantd.v1.RetireAuthorityRequest
+	(*RecordAuthorityScopesRequest)(nil),    // 49: grantd.v1.RecordAuthorityScopesRequest
+	(*SuspensionRequest)(nil),               // 50: grantd.v1.SuspensionRequest
+	(*ListSuspendedSubjectsRequest)(nil),    // 51: grantd.v1.ListSuspendedSubjectsRequest
+	(*LinkSubjectRequest)(nil),              // 52: grantd.v1.LinkSubjectRequest
+	(*UnlinkSubjectRequest)(nil),            // 53: grantd.v1.UnlinkSubjectRequest
+	(*ConfirmPersonRequest)(nil),            // 54: grantd.v1.ConfirmPersonRequest
+	(*ListPeopleRequest)(nil),               // 55: grantd.v1.ListPeopleRequest
+	(*GetStatusRequest)(nil),                // 56: grantd.v1.GetStatusRequest
+	(*PutNodeRequest)(nil),                  // 57: grantd.v1.PutNodeRequest
+	(*RemoveNodeRequest)(nil),               // 58: grantd.v1.RemoveNodeRequest
+	(*ReportNodeKeysRequest)(nil),           // 59: grantd.v1.ReportNodeKeysRequest
+	(*AcceptDataLossRequest)(nil),           // 60: grantd.v1.AcceptDataLossRequest
+	(*ConfirmDisksRequest)(nil),             // 61: grantd.v1.ConfirmDisksRequest
+	(*StageNodeRequest)(nil),                // 62: grantd.v1.StageNodeRequest
+	(*AcceptGrantsRequest)(nil),             // 63: grantd.v1.AcceptGrantsRequest
+	(*AcceptTimeRequest)(nil),               // 64: grantd.v1.AcceptTimeRequest
+	(*WriteResult)(nil),                     // 65: grantd.v1.WriteResult
+	(*BatchWriteResponse)(nil),              // 66: grantd.v1.BatchWriteResponse
+	(*CheckResponse)(nil),                   // 67: grantd.v1.CheckResponse
+	(*BatchCheckResponse)(nil),              // 68: grantd.v1.BatchCheckResponse
+	(*CheckStreamResponse)(nil),             // 69: grantd.v1.CheckStreamResponse
+	(*ExplainResponse)(nil),                 // 70: grantd.v1.ExplainResponse
+	(*GetGrantResponse)(nil),                // 71: grantd.v1.GetGrantResponse
+	(*ListGrantsResponse)(nil),              // 72: grantd.v1.ListGrantsResponse
+	(*ListSubjectsResponse)(nil),            // 73: grantd.v1.ListSubjectsResponse
+	(*ListResourcesResponse)(nil),           // 74: grantd.v1.ListResourcesResponse
+	(*ListActionsResponse)(nil),             // 75: grantd.v1.ListActionsResponse
+	(*ListDenyRulesResponse)(nil),           // 76: grantd.v1.ListDenyRulesResponse
+	(*ListConditionsResponse)(nil),          // 77: grantd.v1.ListConditionsResponse
+	(*ListOwnedItemsResponse)(nil),          // 78: grantd.v1.ListOwnedItemsResponse
+	(*ListGroupsResponse)(nil),              // 79: grantd.v1.ListGroupsResponse
+	(*ListMembershipsResponse)(nil),         // 80: grantd.v1.ListMembershipsResponse
+	(*ListActionSetsResponse)(nil),          // 81: grantd.v1.ListActionSetsResponse
+	(*ListDirectoryEntriesResponse)(nil),    // 82: grantd.v1.ListDirectoryEntriesResponse
+	(*ListRolesResponse)(nil),               // 83: grantd.v1.ListRolesResponse
+	(*ListQuotasResponse)(nil),              // 84: grantd.v1.ListQuotasResponse
+	(*ListRevokedCertificatesResponse)(nil), // 85: grantd.v1.ListRevokedCertificatesResponse
+	(*ListSuspendedSubjectsResponse)(nil),   // 86: grantd.v1.ListSuspendedSubjectsResponse
+	(*ListPeopleResponse)(nil),              // 87: grantd.v1.ListPeopleResponse
+	(*GetStatusResponse)(nil),               // 88: grantd.v1.GetStatusResponse
+	(*AcceptDataLossResponse)(nil),          // 89: grantd.v1.AcceptDataLossResponse
+	(*ConfirmDisksResponse)(nil),            // 90: grantd.v1.ConfirmDisksResponse
+	(*StageNodeResponse)(nil),               // 91: grantd.v1.StageNodeResponse
 }
 var file_grantd_v1_grantd_proto_depIdxs = []int32{
 	0,  // 0: grantd.v1.PermissionService.Grant:input_type -> grantd.v1.GrantRequest
@@ -229,122 +231,124 @@ var file_grantd_v1_grantd_proto_depIdxs = []int32{
 	22, // 23: grantd.v1.PolicyService.SetOwner:input_type -> grantd.v1.SetOwnerRequest
 	23, // 24: grantd.v1.PolicyService.ListOwnedItems:input_type -> grantd.v1.ListOwnedItemsRequest
 	24, // 25: grantd.v1.GroupService.CreateGroup:input_type -> grantd.v1.CreateGroupRequest
-	25, // 26: grantd.v1.GroupService.DeleteGroup:input_type -> grantd.v1.DeleteGroupRequest
-	26, // 27: grantd.v1.GroupService.AddGroupAdmin:input_type -> grantd.v1.GroupAdminRequest
-	26, // 28: grantd.v1.GroupService.RemoveGroupAdmin:input_type -> grantd.v1.GroupAdminRequest
-	27, // 29: grantd.v1.GroupService.AddMember:input_type -> grantd.v1.AddMemberRequest
-	28, // 30: grantd.v1.GroupService.RemoveMember:input_type -> grantd.v1.RemoveMemberRequest
-	29, // 31: grantd.v1.GroupService.ListGroups:input_type -> grantd.v1.ListGroupsRequest
-	30, // 32: grantd.v1.GroupService.ListMemberships:input_type -> grantd.v1.ListMembershipsRequest
-	31, // 33: grantd.v1.GroupService.PutActionSet:input_type -> grantd.v1.ActionSetRequest
-	31, // 34: grantd.v1.GroupService.RemoveActions:input_type -> grantd.v1.ActionSetRequest
-	32, // 35: grantd.v1.GroupService.DeleteActionSet:input_type -> grantd.v1.DeleteActionSetRequest
-	33, // 36: grantd.v1.GroupService.MigrateDelegations:input_type -> grantd.v1.MigrateDelegationsRequest
-	34, // 37: grantd.v1.GroupService.ListActionSets:input_type -> grantd.v1.ListActionSetsRequest
-	35, // 38: grantd.v1.GroupService.PutDirectoryEntry:input_type -> grantd.v1.PutDirectoryEntryRequest
-	36, // 39: grantd.v1.GroupService.DeleteDirectoryEntry:input_type -> grantd.v1.DeleteDirectoryEntryRequest
-	37, // 40: grantd.v1.GroupService.Deprovision:input_type -> grantd.v1.DeprovisionRequest
-	38, // 41: grantd.v1.GroupService.AddDirectoryMember:input_type -> grantd.v1.DirectoryMemberRequest
-	38, // 42: grantd.v1.GroupService.RemoveDirectoryMember:input_type -> grantd.v1.DirectoryMemberRequest
-	39, // 43: grantd.v1.GroupService.ListDirectoryEntries:input_type -> grantd.v1.ListDirectoryEntriesRequest
-	40, // 44: grantd.v1.AdminService.AddRole:input_type -> grantd.v1.RoleRequest
-	40, // 45: grantd.v1.AdminService.RemoveRole:input_type -> grantd.v1.RoleRequest
-	41, // 46: grantd.v1.AdminService.ListRoles:input_type -> grantd.v1.ListRolesRequest
-	42, // 47: grantd.v1.AdminService.SetQuota:input_type -> grantd.v1.SetQuotaRequest
-	43, // 48: grantd.v1.AdminService.ListQuotas:input_type -> grantd.v1.ListQuotasRequest
-	44, // 49: grantd.v1.AdminService.RevokeCertificate:input_type -> grantd.v1.RevokeCertificateRequest
-	45, // 50: grantd.v1.AdminService.RevokeToken:input_type -> grantd.v1.RevokeTokenRequest
-	46, // 51: grantd.v1.AdminService.ListRevokedCertificates:input_type -> grantd.v1.ListRevokedCertificatesRequest
-	47, // 52: grantd.v1.AdminService.RetireAuthority:input_type -> grantd.v1.RetireAuthorityRequest
-	48, // 53: grantd.v1.AdminService.RecordAuthorityScopes:input_type -> grantd.v1.RecordAuthorityScopesRequest
-	49, // 54: grantd.v1.AdminService.SuspendSubject:input_type -> grantd.v1.SuspensionRequest
-	49, // 55: grantd.v1.AdminService.ReinstateSubject:input_type -> grantd.v1.SuspensionRequest
-	50, // 56: grantd.v1.AdminService.ListSuspendedSubjects:input_type -> grantd.v1.ListSuspendedSubjectsRequest
-	51, // 57: grantd.v1.AdminService.LinkSubject:input_type -> grantd.v1.LinkSubjectRequest
-	52, // 58: grantd.v1.AdminService.UnlinkSubject:input_type -> grantd.v1.UnlinkSubjectRequest
-	53, // 59: grantd.v1.AdminService.ConfirmPerson:input_type -> grantd.v1.ConfirmPersonRequest
-	54, // 60: grantd.v1.AdminService.ListPeople:input_type -> grantd.v1.ListPeopleRequest
-	55, // 61: grantd.v1.AdminService.GetStatus:input_type -> grantd.v1.GetStatusRequest
-	56, // 62: grantd.v1.AdminService.PutNode:input_type -> grantd.v1.PutNodeRequest
-	57, // 63: grantd.v1.AdminService.RemoveNode:input_type -> grantd.v1.RemoveNodeRequest
-	58, // 64: grantd.v1.AdminService.ReportNodeKeys:input_type -> grantd.v1.ReportNodeKeysRequest
-	59, // 65: grantd.v1.AdminService.AcceptDataLoss:input_type -> grantd.v1.AcceptDataLossRequest
-	60, // 66: grantd.v1.AdminService.ConfirmDisks:input_type -> grantd.v1.ConfirmDisksRequest
-	61, // 67: grantd.v1.AdminService.StageNode:input_type -> grantd.v1.StageNodeRequest
-	62, // 68: grantd.v1.AdminService.AcceptGrants:input_type -> grantd.v1.AcceptGrantsRequest
-	63, // 69: grantd.v1.AdminService.AcceptTime:input_type -> grantd.v1.AcceptTimeRequest
-	64, // 70: grantd.v1.PermissionService.Grant:output_type -> grantd.v1.WriteResult
-	64, // 71: grantd.v1.PermissionService.Delegate:output_type -> grantd.v1.WriteResult
-	64, // 72: grantd.v1.PermissionService.Renew:output_type -> grantd.v1.WriteResult
-	64, // 73: grantd.v1.PermissionService.Revoke:output_type -> grantd.v1.WriteResult
-	64, // 74: grantd.v1.PermissionService.RevokeSubject:output_type -> grantd.v1.WriteResult
-	64, // 75: grantd.v1.PermissionService.RecordImport:output_type -> grantd.v1.WriteResult
-	65, // 76: grantd.v1.PermissionService.BatchWrite:output_type -> grantd.v1.BatchWriteResponse
-	64, // 77: grantd.v1.PermissionService.AtomicWrite:output_type -> grantd.v1.WriteResult
-	66, // 78: grantd.v1.PermissionService.Check:output_type -> grantd.v1.CheckResponse
-	67, // 79: grantd.v1.PermissionService.BatchCheck:output_type -> grantd.v1.BatchCheckResponse
-	68, // 80: grantd.v1.PermissionService.CheckStream:output_type -> grantd.v1.CheckStreamResponse
-	69, // 81: grantd.v1.PermissionService.Explain:output_type -> grantd.v1.ExplainResponse
-	70, // 82: grantd.v1.PermissionService.GetGrant:output_type -> grantd.v1.GetGrantResponse
-	71, // 83: grantd.v1.PermissionService.ListGrants:output_type -> grantd.v1.ListGrantsResponse
-	72, // 84: grantd.v1.PermissionService.ListSubjects:output_type -> grantd.v1.ListSubjectsResponse
-	73, // 85: grantd.v1.PermissionService.ListResources:output_type -> grantd.v1.ListResourcesResponse
-	74, // 86: grantd.v1.PermissionService.ListActions:output_type -> grantd.v1.ListActionsResponse
-	64, // 87: grantd.v1.PolicyService.PutDenyRule:output_type -> grantd.v1.WriteResult
-	64, // 88: grantd.v1.PolicyService.DeleteDenyRule:output_type -> grantd.v1.WriteResult
-	75, // 89: grantd.v1.PolicyService.ListDenyRules:output_type -> grantd.v1.ListDenyRulesResponse
-	64, // 90: grantd.v1.PolicyService.PutCondition:output_type -> grantd.v1.WriteResult
-	64, // 91: grantd.v1.PolicyService.DeleteCondition:output_type -> grantd.v1.WriteResult
-	76, // 92: grantd.v1.PolicyService.ListConditions:output_type -> grantd.v1.ListConditionsResponse
-	64, // 93: grantd.v1.PolicyService.SetOwner:output_type -> grantd.v1.WriteResult
-	77, // 94: grantd.v1.PolicyService.ListOwnedItems:output_type -> grantd.v1.ListOwnedItemsResponse
-	64, // 95: grantd.v1.GroupService.CreateGroup:output_type -> grantd.v1.WriteResult
-	64, // 96: grantd.v1.GroupService.DeleteGroup:output_type -> grantd.v1.WriteResult
-	64, // 97: grantd.v1.GroupService.AddGroupAdmin:output_type -> grantd.v1.WriteResult
-	64, // 98: grantd.v1.GroupService.RemoveGroupAdmin:output_type -> grantd.v1.WriteResult
-	64, // 99: grantd.v1.GroupService.AddMember:output_type -> grantd.v1.WriteResult
-	64, // 100: grantd.v1.GroupService.RemoveMember:output_type -> grantd.v1.WriteResult
-	78, // 101: grantd.v1.GroupService.ListGroups:output_type -> grantd.v1.ListGroupsResponse
-	79, // 102: grantd.v1.GroupService.ListMemberships:output_type -> grantd.v1.ListMembershipsResponse
-	64, // 103: grantd.v1.GroupService.PutActionSet:output_type -> grantd.v1.WriteResult
-	64, // 104: grantd.v1.GroupService.RemoveActions:output_type -> grantd.v1.WriteResult
-	64, // 105: grantd.v1.GroupService.DeleteActionSet:output_type -> grantd.v1.WriteResult
-	64, // 106: grantd.v1.GroupService.MigrateDelegations:output_type -> grantd.v1.WriteResult
-	80, // 107: grantd.v1.GroupService.ListActionSets:output_type -> grantd.v1.ListActionSetsResponse
-	64, // 108: grantd.v1.GroupService.PutDirectoryEntry:output_type -> grantd.v1.WriteResult
-	64, // 109: grantd.v1.GroupService.DeleteDirectoryEntry:output_type -> grantd.v1.WriteResult
-	64, // 110: grantd.v1.GroupService.Deprovision:output_type -> grantd.v1.WriteResult
-	64, // 111: grantd.v1.GroupService.AddDirectoryMember:output_type -> grantd.v1.WriteResult
-	64, // 112: grantd.v1.GroupService.RemoveDirectoryMember:output_type -> grantd.v1.WriteResult
-	81, // 113: grantd.v1.GroupService.ListDirectoryEntries:output_type -> grantd.v1.ListDirectoryEntriesResponse
-	64, // 114: grantd.v1.AdminService.AddRole:output_type -> grantd.v1.WriteResult
-	64, // 115: grantd.v1.AdminService.RemoveRole:output_type -> grantd.v1.WriteResult
-	82, // 116: grantd.v1.AdminService.ListRoles:output_type -> grantd.v1.ListRolesResponse
-	64, // 117: grantd.v1.AdminService.SetQuota:output_type -> grantd.v1.WriteResult
-	83, // 118: grantd.v1.AdminService.ListQuotas:output_type -> grantd.v1.ListQuotasResponse
-	64, // 119: grantd.v1.AdminService.RevokeCertificate:output_type -> grantd.v1.WriteResult
-	64, // 120: grantd.v1.AdminService.RevokeToken:output_type -> grantd.v1.WriteResult
-	84, // 121: grantd.v1.AdminService.ListRevokedCertificates:output_type -> grantd.v1.ListRevokedCertificatesResponse
-	64, // 122: grantd.v1.AdminService.RetireAuthority:output_type -> grantd.v1.WriteResult
-	64, // 123: grantd.v1.AdminService.RecordAuthorityScopes:output_type -> grantd.v1.WriteResult
-	64, // 124: grantd.v1.AdminService.SuspendSubject:output_type -> grantd.v1.WriteResult
-	64, // 125: grantd.v1.AdminService.ReinstateSubject:output_type -> grantd.v1.WriteResult
-	85, // 126: grantd.v1.AdminService.ListSuspendedSubjects:output_type -> grantd.v1.ListSuspendedSubjectsResponse
-	64, // 127: grantd.v1.AdminService.LinkSubject:output_type -> grantd.v1.WriteResult
-	64, // 128: grantd.v1.AdminService.UnlinkSubject:output_type -> grantd.v1.WriteResult
-	64, // 129: grantd.v1.AdminService.ConfirmPerson:output_type -> grantd.v1.WriteResult
-	86, // 130: grantd.v1.AdminService.ListPeople:output_type -> grantd.v1.ListPeopleResponse
-	87, // 131: grantd.v1.AdminService.GetStatus:output_type -> grantd.v1.GetStatusResponse
-	64, // 132: grantd.v1.AdminService.PutNode:output_type -> grantd.v1.WriteResult
-	64, // 133: grantd.v1.AdminService.RemoveNode:output_type -> grantd.v1.WriteResult
-	64, // 134: grantd.v1.AdminService.ReportNodeKeys:output_type -> grantd.v1.WriteResult
-	88, // 135: grantd.v1.AdminService.AcceptDataLoss:output_type -> grantd.v1.AcceptDataLossResponse
-	89, // 136: grantd.v1.AdminService.ConfirmDisks:output_type -> grantd.v1.ConfirmDisksResponse
-	90, // 137: grantd.v1.AdminService.StageNode:output_type -> grantd.v1.StageNodeResponse
-	64, // 138: grantd.v1.AdminService.AcceptGrants:output_type -> grantd.v1.WriteResult
-	64, // 139: grantd.v1.AdminService.AcceptTime:output_type -> grantd.v1.WriteResult
-	70, // [70:140] is the sub-list for method output_type
-	0,  // [0:70] is the sub-list for method input_type
+	25, // 26: grantd.v1.GroupService.UpdateGroup:input_type -> grantd.v1.UpdateGroupRequest
+	26, // 27: grantd.v1.GroupService.DeleteGroup:input_type -> grantd.v1.DeleteGroupRequest
+	27, // 28: grantd.v1.GroupService.AddGroupAdmin:input_type -> grantd.v1.GroupAdminRequest
+	27, // 29: grantd.v1.GroupService.RemoveGroupAdmin:input_type -> grantd.v1.GroupAdminRequest
+	28, // 30: grantd.v1.GroupService.AddMember:input_type -> grantd.v1.AddMemberRequest
+	29, // 31: grantd.v1.GroupService.RemoveMember:input_type -> grantd.v1.RemoveMemberRequest
+	30, // 32: grantd.v1.GroupService.ListGroups:input_type -> grantd.v1.ListGroupsRequest
+	31, // 33: grantd.v1.GroupService.ListMemberships:input_type -> grantd.v1.ListMembershipsRequest
+	32, // 34: grantd.v1.GroupService.PutActionSet:input_type -> grantd.v1.ActionSetRequest
+	32, // 35: grantd.v1.GroupService.RemoveActions:input_type -> grantd.v1.ActionSetRequest
+	33, // 36: grantd.v1.GroupService.DeleteActionSet:input_type -> grantd.v1.DeleteActionSetRequest
+	34, // 37: grantd.v1.GroupService.MigrateDelegations:input_type -> grantd.v1.MigrateDelegationsRequest
+	35, // 38: grantd.v1.GroupService.ListActionSets:input_type -> grantd.v1.ListActionSetsRequest
+	36, // 39: grantd.v1.GroupService.PutDirectoryEntry:input_type -> grantd.v1.PutDirectoryEntryRequest
+	37, // 40: grantd.v1.GroupService.DeleteDirectoryEntry:input_type -> grantd.v1.DeleteDirectoryEntryRequest
+	38, // 41: grantd.v1.GroupService.Deprovision:input_type -> grantd.v1.DeprovisionRequest
+	39, // 42: grantd.v1.GroupService.AddDirectoryMember:input_type -> grantd.v1.DirectoryMemberRequest
+	39, // 43: grantd.v1.GroupService.RemoveDirectoryMember:input_type -> grantd.v1.DirectoryMemberRequest
+	40, // 44: grantd.v1.GroupService.ListDirectoryEntries:input_type -> grantd.v1.ListDirectoryEntriesRequest
+	41, // 45: grantd.v1.AdminService.AddRole:input_type -> grantd.v1.RoleRequest
+	41, // 46: grantd.v1.AdminService.RemoveRole:input_type -> grantd.v1.RoleRequest
+	42, // 47: grantd.v1.AdminService.ListRoles:input_type -> grantd.v1.ListRolesRequest
+	43, // 48: grantd.v1.AdminService.SetQuota:input_type -> grantd.v1.SetQuotaRequest
+	44, // 49: grantd.v1.AdminService.ListQuotas:input_type -> grantd.v1.ListQuotasRequest
+	45, // 50: grantd.v1.AdminService.RevokeCertificate:input_type -> grantd.v1.RevokeCertificateRequest
+	46, // 51: grantd.v1.AdminService.RevokeToken:input_type -> grantd.v1.RevokeTokenRequest
+	47, // 52: grantd.v1.AdminService.ListRevokedCertificates:input_type -> grantd.v1.ListRevokedCertificatesRequest
+	48, // 53: grantd.v1.AdminService.RetireAuthority:input_type -> grantd.v1.RetireAuthorityRequest
+	49, // 54: grantd.v1.AdminService.RecordAuthorityScopes:input_type -> grantd.v1.RecordAuthorityScopesRequest
+	50, // 55: grantd.v1.AdminService.SuspendSubject:input_type -> grantd.v1.SuspensionRequest
+	50, // 56: grantd.v1.AdminService.ReinstateSubject:input_type -> grantd.v1.SuspensionRequest
+	51, // 57: grantd.v1.AdminService.ListSuspendedSubjects:input_type -> grantd.v1.ListSuspendedSubjectsRequest
+	52, // 58: grantd.v1.AdminService.LinkSubject:input_type -> grantd.v1.LinkSubjectRequest
+	53, // 59: grantd.v1.AdminService.UnlinkSubject:input_type -> grantd.v1.UnlinkSubjectRequest
+	54, // 60: grantd.v1.AdminService.ConfirmPerson:input_type -> grantd.v1.ConfirmPersonRequest
+	55, // 61: grantd.v1.AdminService.ListPeople:input_type -> grantd.v1.ListPeopleRequest
+	56, // 62: grantd.v1.AdminService.GetStatus:input_type -> grantd.v1.GetStatusRequest
+	57, // 63: grantd.v1.AdminService.PutNode:input_type -> grantd.v1.PutNodeRequest
+	58, // 64: grantd.v1.AdminService.RemoveNode:input_type -> grantd.v1.RemoveNodeRequest
+	59, // 65: grantd.v1.AdminService.ReportNodeKeys:input_type -> grantd.v1.ReportNodeKeysRequest
+	60, // 66: grantd.v1.AdminService.AcceptDataLoss:input_type -> grantd.v1.AcceptDataLossRequest
+	61, // 67: grantd.v1.AdminService.ConfirmDisks:input_type -> grantd.v1.ConfirmDisksRequest
+	62, // 68: grantd.v1.AdminService.StageNode:input_type -> grantd.v1.StageNodeRequest
+	63, // 69: grantd.v1.AdminService.AcceptGrants:input_type -> grantd.v1.AcceptGrantsRequest
+	64, // 70: grantd.v1.AdminService.AcceptTime:input_type -> grantd.v1.AcceptTimeRequest
+	65, // 71: grantd.v1.PermissionService.Grant:output_type -> grantd.v1.WriteResult
+	65, // 72: grantd.v1.PermissionService.Delegate:output_type -> grantd.v1.WriteResult
+	65, // 73: grantd.v1.PermissionService.Renew:output_type -> grantd.v1.WriteResult
+	65, // 74: grantd.v1.PermissionService.Revoke:output_type -> grantd.v1.WriteResult
+	65, // 75: grantd.v1.PermissionService.RevokeSubject:output_type -> grantd.v1.WriteResult
+	65, // 76: grantd.v1.PermissionService.RecordImport:output_type -> grantd.v1.WriteResult
+	66, // 77: grantd.v1.PermissionService.BatchWrite:output_type -> grantd.v1.BatchWriteResponse
+	65, // 78: grantd.v1.PermissionService.AtomicWrite:output_type -> grantd.v1.WriteResult
+	67, // 79: grantd.v1.PermissionService.Check:output_type -> grantd.v1.CheckResponse
+	68, // 80: grantd.v1.PermissionService.BatchCheck:output_type -> grantd.v1.BatchCheckResponse
+	69, // 81: grantd.v1.PermissionService.CheckStream:output_type -> grantd.v1.CheckStreamResponse
+	70, // 82: grantd.v1.PermissionService.Explain:output_type -> grantd.v1.ExplainResponse
+	71, // 83: grantd.v1.PermissionService.GetGrant:output_type -> grantd.v1.GetGrantResponse
+	72, // 84: grantd.v1.PermissionService.ListGrants:output_type -> grantd.v1.ListGrantsResponse
+	73, // 85: grantd.v1.PermissionService.ListSubjects:output_type -> grantd.v1.ListSubjectsResponse
+	74, // 86: grantd.v1.PermissionService.ListResources:output_type -> grantd.v1.ListResourcesResponse
+	75, // 87: grantd.v1.PermissionService.ListActions:output_type -> grantd.v1.ListActionsResponse
+	65, // 88: grantd.v1.PolicyService.PutDenyRule:output_type -> grantd.v1.WriteResult
+	65, // 89: grantd.v1.PolicyService.DeleteDenyRule:output_type -> grantd.v1.WriteResult
+	76, // 90: grantd.v1.PolicyService.ListDenyRules:output_type -> grantd.v1.ListDenyRulesResponse
+	65, // 91: grantd.v1.PolicyService.PutCondition:output_type -> grantd.v1.WriteResult
+	65, // 92: grantd.v1.PolicyService.DeleteCondition:output_type -> grantd.v1.WriteResult
+	77, // 93: grantd.v1.PolicyService.ListConditions:output_type -> grantd.v1.ListConditionsResponse
+	65, // 94: grantd.v1.PolicyService.SetOwner:output_type -> grantd.v1.WriteResult
+	78, // 95: grantd.v1.PolicyService.ListOwnedItems:output_type -> grantd.v1.ListOwnedItemsResponse
+	65, // 96: grantd.v1.GroupService.CreateGroup:output_type -> grantd.v1.WriteResult
+	65, // 97: grantd.v1.GroupService.UpdateGroup:output_type -> grantd.v1.WriteResult
+	65, // 98: grantd.v1.GroupService.DeleteGroup:output_type -> grantd.v1.WriteResult
+	65, // 99: grantd.v1.GroupService.AddGroupAdmin:output_type -> grantd.v1.WriteResult
+	65, // 100: grantd.v1.GroupService.RemoveGroupAdmin:output_type -> grantd.v1.WriteResult
+	65, // 101: grantd.v1.GroupService.AddMember:output_type -> grantd.v1.WriteResult
+	65, // 102: grantd.v1.GroupService.RemoveMember:output_type -> grantd.v1.WriteResult
+	79, // 103: grantd.v1.GroupService.ListGroups:output_type -> grantd.v1.ListGroupsResponse
+	80, // 104: grantd.v1.GroupService.ListMemberships:output_type -> grantd.v1.ListMembershipsResponse
+	65, // 105: grantd.v1.GroupService.PutActionSet:output_type -> grantd.v1.WriteResult
+	65, // 106: grantd.v1.GroupService.RemoveActions:output_type -> grantd.v1.WriteResult
+	65, // 107: grantd.v1.GroupService.DeleteActionSet:output_type -> grantd.v1.WriteResult
+	65, // 108: grantd.v1.GroupService.MigrateDelegations:output_type -> grantd.v1.WriteResult
+	81, // 109: grantd.v1.GroupService.ListActionSets:output_type -> grantd.v1.ListActionSetsResponse
+	65, // 110: grantd.v1.GroupService.PutDirectoryEntry:output_type -> grantd.v1.WriteResult
+	65, // 111: grantd.v1.GroupService.DeleteDirectoryEntry:output_type -> grantd.v1.WriteResult
+	65, // 112: grantd.v1.GroupService.Deprovision:output_type -> grantd.v1.WriteResult
+	65, // 113: grantd.v1.GroupService.AddDirectoryMember:output_type -> grantd.v1.WriteResult
+	65, // 114: grantd.v1.GroupService.RemoveDirectoryMember:output_type -> grantd.v1.WriteResult
+	82, // 115: grantd.v1.GroupService.ListDirectoryEntries:output_type -> grantd.v1.ListDirectoryEntriesResponse
+	65, // 116: grantd.v1.AdminService.AddRole:output_type -> grantd.v1.WriteResult
+	65, // 117: grantd.v1.AdminService.RemoveRole:output_type -> grantd.v1.WriteResult
+	83, // 118: grantd.v1.AdminService.ListRoles:output_type -> grantd.v1.ListRolesResponse
+	65, // 119: grantd.v1.AdminService.SetQuota:output_type -> grantd.v1.WriteResult
+	84, // 120: grantd.v1.AdminService.ListQuotas:output_type -> grantd.v1.ListQuotasResponse
+	65, // 121: grantd.v1.AdminService.RevokeCertificate:output_type -> grantd.v1.WriteResult
+	65, // 122: grantd.v1.AdminService.RevokeToken:output_type -> grantd.v1.WriteResult
+	85, // 123: grantd.v1.AdminService.ListRevokedCertificates:output_type -> grantd.v1.ListRevokedCertificatesResponse
+	65, // 124: grantd.v1.AdminService.RetireAuthority:output_type -> grantd.v1.WriteResult
+	65, // 125: grantd.v1.AdminService.RecordAuthorityScopes:output_type -> grantd.v1.WriteResult
+	65, // 126: grantd.v1.AdminService.SuspendSubject:output_type -> grantd.v1.WriteResult
+	65, // 127: grantd.v1.AdminService.ReinstateSubject:output_type -> grantd.v1.WriteResult
+	86, // 128: grantd.v1.AdminService.ListSuspendedSubjects:output_type -> grantd.v1.ListSuspendedSubjectsResponse
+	65, // 129: grantd.v1.AdminService.LinkSubject:output_type -> grantd.v1.WriteResult
+	65, // 130: grantd.v1.AdminService.UnlinkSubject:output_type -> grantd.v1.WriteResult
+	65, // 131: grantd.v1.AdminService.ConfirmPerson:output_type -> grantd.v1.WriteResult
+	87, // 132: grantd.v1.AdminService.ListPeople:output_type -> grantd.v1.ListPeopleResponse
+	88, // 133: grantd.v1.AdminService.GetStatus:output_type -> grantd.v1.GetStatusResponse
+	65, // 134: grantd.v1.AdminService.PutNode:output_type -> grantd.v1.WriteResult
+	65, // 135: grantd.v1.AdminService.RemoveNode:output_type -> grantd.v1.WriteResult
+	65, // 136: grantd.v1.AdminService.ReportNodeKeys:output_type -> grantd.v1.WriteResult
+	89, // 137: grantd.v1.AdminService.AcceptDataLoss:output_type -> grantd.v1.AcceptDataLossResponse
+	90, // 138: grantd.v1.AdminService.ConfirmDisks:output_type -> grantd.v1.ConfirmDisksResponse
+	91, // 139: grantd.v1.AdminService.StageNode:output_type -> grantd.v1.StageNodeResponse
+	65, // 140: grantd.v1.AdminService.AcceptGrants:output_type -> grantd.v1.WriteResult
+	65, // 141: grantd.v1.AdminService.AcceptTime:output_type -> grantd.v1.WriteResult
+	71, // [71:142] is the sub-list for method output_type
+	0,  // [0:71] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name

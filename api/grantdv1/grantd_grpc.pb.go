@@ -1155,6 +1155,7 @@ var PolicyService_ServiceDesc = grpc.ServiceDesc{
 
 const (
 	GroupService_CreateGroup_FullMethodName           = "/grantd.v1.GroupService/CreateGroup"
+	GroupService_UpdateGroup_FullMethodName           = "/grantd.v1.GroupService/UpdateGroup"
 	GroupService_DeleteGroup_FullMethodName           = "/grantd.v1.GroupService/DeleteGroup"
 	GroupService_AddGroupAdmin_FullMethodName         = "/grantd.v1.GroupService/AddGroupAdmin"
 	GroupService_RemoveGroupAdmin_FullMethodName      = "/grantd.v1.GroupService/RemoveGroupAdmin"
@@ -1183,6 +1184,8 @@ const (
 type GroupServiceClient interface {
 	// Creates an empty group. Requires the admin role, or the provisioner role if it names no other administrator.
 	CreateGroup(ctx context.Context, in *CreateGroupRequest, opts ...grpc.CallOption) (*WriteResult, error)
+	// Replaces the description of a group. Requires the admin role.
+	UpdateGroup(ctx context.Context, in *UpdateGroupRequest, opts ...grpc.CallOption) (*WriteResult, error)
 	// Ends a group's grants and memberships. Only CreateGroup with reuse_name can use its name again.
 	// Requires the admin role, or a provisioner that administers the group.
 	DeleteGroup(ctx context.Context, in *DeleteGroupRequest, opts ...grpc.CallOption) (*WriteResult, error)
@@ -1235,6 +1238,16 @@ func (c *groupServiceClient) CreateGroup(ctx context.Context, in *CreateGroupReq
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(WriteResult)
 	err := c.cc.Invoke(ctx, GroupService_CreateGroup_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *groupServiceClient) UpdateGroup(ctx context.Context, in *UpdateGroupRequest, opts ...grpc.CallOption) (*WriteResult, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(WriteResult)
+	err := c.cc.Invoke(ctx, GroupService_UpdateGroup_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -1429,6 +1442,8 @@ func (c *groupServiceClient) ListDirectoryEntries(ctx context.Context, in *ListD
 type GroupServiceServer interface {
 	// Creates an empty group. Requires the admin role, or the provisioner role if it names no other administrator.
 	CreateGroup(context.Context, *CreateGroupRequest) (*WriteResult, error)
+	// Replaces the description of a group. Requires the admin role.
+	UpdateGroup(context.Context, *UpdateGroupRequest) (*WriteResult, error)
 	// Ends a group's grants and memberships. Only CreateGroup with reuse_name can use its name again.
 	// Requires the admin role, or a provisioner that administers the group.
 	DeleteGroup(context.Context, *DeleteGroupRequest) (*WriteResult, error)
@@ -1479,6 +1494,9 @@ type UnimplementedGroupServiceServer struct{}
 
 func (UnimplementedGroupServiceServer) CreateGroup(context.Context, *CreateGroupRequest) (*WriteResult, error) {
 	return nil, status.Error(codes.Unimplemented, "method CreateGroup not implemented")
+}
+func (UnimplementedGroupServiceServer) UpdateGroup(context.Context, *UpdateGroupRequest) (*WriteResult, error) {
+	return nil, status.Error(codes.Unimplemented, "method UpdateGroup not implemented")
 }
 func (UnimplementedGroupServiceServer) DeleteGroup(context.Context, *DeleteGroupRequest) (*WriteResult, error) {
 	return nil, status.Error(codes.Unimplemented, "method DeleteGroup not implemented")
@@ -1569,6 +1587,24 @@ func _GroupService_CreateGroup_Handler(srv interface{}, ctx context.Context, dec
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(GroupServiceServer).CreateGroup(ctx, req.(*CreateGroupRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _GroupService_UpdateGroup_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(UpdateGroupRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(GroupServiceServer).UpdateGroup(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: GroupService_UpdateGroup_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(GroupServiceServer).UpdateGroup(ctx, req.(*UpdateGroupRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1907,6 +1943,10 @@ var GroupService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "CreateGroup",
 			Handler:    _GroupService_CreateGroup_Handler,
+		},
+		{
+			MethodName: "UpdateGroup",
+			Handler:    _GroupService_UpdateGroup_Handler,
 		},
 		{
 			MethodName: "DeleteGroup",

@@ -396,6 +396,74 @@ func (x *CreateGroupRequest) GetReuseName() bool {
 	return false
 }
 
+type UpdateGroupRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	OperationId   string                 `protobuf:"bytes,1,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
+	Group         string                 `protobuf:"bytes,2,opt,name=group,proto3" json:"group,omitempty"`
+	Description   string                 `protobuf:"bytes,3,opt,name=description,proto3" json:"description,omitempty"`
+	Reason        string                 `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UpdateGroupRequest) Reset() {
+	*x = UpdateGroupRequest{}
+	mi := &file_grantd_v1_group_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpdateGroupRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpdateGroupRequest) ProtoMessage() {}
+
+func (x *UpdateGroupRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_grantd_v1_group_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpdateGroupRequest.ProtoReflect.Descriptor instead.
+func (*UpdateGroupRequest) Descriptor() ([]byte, []int) {
+	return file_grantd_v1_group_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *UpdateGroupRequest) GetOperationId() string {
+	if x != nil {
+		return x.OperationId
+	}
+	return ""
+}
+
+func (x *UpdateGroupRequest) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
+}
+
+func (x *UpdateGroupRequest) GetDescription() string {
+	if x != nil {
+		return x.Description
+	}
+	return ""
+}
+
+func (x *UpdateGroupRequest) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
 type DeleteGroupRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	OperationId   string                 `protobuf:"bytes,1,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
@@ -407,7 +475,7 @@ type DeleteGroupRequest struct {
 
 func (x *DeleteGroupRequest) Reset() {
 	*x = DeleteGroupRequest{}
-	mi := &file_grantd_v1_group_proto_msgTypes[4]
+	mi := &file_grantd_v1_group_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -419,7 +487,7 @@ func (x *DeleteGroupRequest) String() string {
 func (*DeleteGroupRequest) ProtoMessage() {}
 
 func (x *DeleteGroupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_group_proto_msgTypes[4]
+	mi := &file_grantd_v1_group_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -432,7 +500,7 @@ func (x *DeleteGroupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteGroupRequest.ProtoReflect.Descriptor instead.
 func (*DeleteGroupRequest) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_group_proto_rawDescGZIP(), []int{4}
+	return file_grantd_v1_group_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *DeleteGroupRequest) GetOperationId() string {
@@ -472,7 +540,7 @@ type GroupAdminRequest struct {
 
 func (x *GroupAdminRequest) Reset() {
 	*x = GroupAdminRequest{}
-	mi := &file_grantd_v1_group_proto_msgTypes[5]
+	mi := &file_grantd_v1_group_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -484,7 +552,7 @@ func (x *GroupAdminRequest) String() string {
 func (*GroupAdminRequest) ProtoMessage() {}
 
 func (x *GroupAdminRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_group_proto_msgTypes[5]
+	mi := &file_grantd_v1_group_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -497,7 +565,7 @@ func (x *GroupAdminRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupAdminRequest.ProtoReflect.Descriptor instead.
 func (*GroupAdminRequest) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_group_proto_rawDescGZIP(), []int{5}
+	return file_grantd_v1_group_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GroupAdminRequest) GetOperationId() string {
@@ -558,7 +626,7 @@ type AddMemberRequest struct {
 
 func (x *AddMemberRequest) Reset() {
 	*x = AddMemberRequest{}
-	mi := &file_grantd_v1_group_proto_msgTypes[6]
+	mi := &file_grantd_v1_group_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -570,7 +638,7 @@ func (x *AddMemberRequest) String() string {
 func (*AddMemberRequest) ProtoMessage() {}
 
 func (x *AddMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_group_proto_msgTypes[6]
+	mi := &file_grantd_v1_group_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -583,7 +651,7 @@ func (x *AddMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddMemberRequest.ProtoReflect.Descriptor instead.
 func (*AddMemberRequest) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_group_proto_rawDescGZIP(), []int{6}
+	return file_grantd_v1_group_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AddMemberRequest) GetOperationId() string {
@@ -672,7 +740,7 @@ type RemoveMemberRequest struct {
 
 func (x *RemoveMemberRequest) Reset() {
 	*x = RemoveMemberRequest{}
-	mi := &file_grantd_v1_group_proto_msgTypes[7]
+	mi := &file_grantd_v1_group_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -684,7 +752,7 @@ func (x *RemoveMemberRequest) String() string {
 func (*RemoveMemberRequest) ProtoMessage() {}
 
 func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_group_proto_msgTypes[7]
+	mi := &file_grantd_v1_group_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -697,7 +765,7 @@ func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMemberRequest.ProtoReflect.Descriptor instead.
 func (*RemoveMemberRequest) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_group_proto_rawDescGZIP(), []int{7}
+	return file_grantd_v1_group_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RemoveMemberRequest) GetOperationId() string {
@@ -760,7 +828,7 @@ type ActionSetRequest struct {
 
 func (x *ActionSetRequest) Reset() {
 	*x = ActionSetRequest{}
-	mi := &file_grantd_v1_group_proto_msgTypes[8]
+	mi := &file_grantd_v1_group_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -772,7 +840,7 @@ func (x *ActionSetRequest) String() string {
 func (*ActionSetRequest) ProtoMessage() {}
 
 func (x *ActionSetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_group_proto_msgTypes[8]
+	mi := &file_grantd_v1_group_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -785,7 +853,7 @@ func (x *ActionSetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActionSetRequest.ProtoReflect.Descriptor instead.
 func (*ActionSetRequest) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_group_proto_rawDescGZIP(), []int{8}
+	return file_grantd_v1_group_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ActionSetRequest) GetOperationId() string {
@@ -841,7 +909,7 @@ type DeleteActionSetRequest struct {
 
 func (x *DeleteActionSetRequest) Reset() {
 	*x = DeleteActionSetRequest{}
-	mi := &file_grantd_v1_group_proto_msgTypes[9]
+	mi := &file_grantd_v1_group_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -853,7 +921,7 @@ func (x *DeleteActionSetRequest) String() string {
 func (*DeleteActionSetRequest) ProtoMessage() {}
 
 func (x *DeleteActionSetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_group_proto_msgTypes[9]
+	mi := &file_grantd_v1_group_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -866,7 +934,7 @@ func (x *DeleteActionSetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteActionSetRequest.ProtoReflect.Descriptor instead.
 func (*DeleteActionSetRequest) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_group_proto_rawDescGZIP(), []int{9}
+	return file_grantd_v1_group_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DeleteActionSetRequest) GetOperationId() string {
@@ -907,7 +975,7 @@ type MigrateDelegationsRequest struct {
 
 func (x *MigrateDelegationsRequest) Reset() {
 	*x = MigrateDelegationsRequest{}
-	mi := &file_grantd_v1_group_proto_msgTypes[10]
+	mi := &file_grantd_v1_group_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -919,7 +987,7 @@ func (x *MigrateDelegationsRequest) String() string {
 func (*MigrateDelegationsRequest) ProtoMessage() {}
 
 func (x *MigrateDelegationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_group_proto_msgTypes[10]
+	mi := &file_grantd_v1_group_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -932,7 +1000,7 @@ func (x *MigrateDelegationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MigrateDelegationsRequest.ProtoReflect.Descriptor instead.
 func (*MigrateDelegationsRequest) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_group_proto_rawDescGZIP(), []int{10}
+	return file_grantd_v1_group_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *MigrateDelegationsRequest) GetOperationId() string {
@@ -981,7 +1049,7 @@ type ListGroupsRequest struct {
 
 func (x *ListGroupsRequest) Reset() {
 	*x = ListGroupsRequest{}
-	mi := &file_grantd_v1_group_proto_msgTypes[11]
+	mi := &file_grantd_v1_group_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -993,7 +1061,7 @@ func (x *ListGroupsRequest) String() string {
 func (*ListGroupsRequest) ProtoMessage() {}
 
 func (x *ListGroupsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_group_proto_msgTypes[11]
+	mi := &file_grantd_v1_group_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1006,7 +1074,7 @@ func (x *ListGroupsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListGroupsRequest.ProtoReflect.Descriptor instead.
 func (*ListGroupsRequest) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_group_proto_rawDescGZIP(), []int{11}
+	return file_grantd_v1_group_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListGroupsRequest) GetGroup() string {
@@ -1055,7 +1123,7 @@ type ListGroupsResponse struct {
 
 func (x *ListGroupsResponse) Reset() {
 	*x = ListGroupsResponse{}
-	mi := &file_grantd_v1_group_proto_msgTypes[12]
+	mi := &file_grantd_v1_group_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1067,7 +1135,7 @@ func (x *ListGroupsResponse) String() string {
 func (*ListGroupsResponse) ProtoMessage() {}
 
 func (x *ListGroupsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_group_proto_msgTypes[12]
+	mi := &file_grantd_v1_group_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1080,7 +1148,7 @@ func (x *ListGroupsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListGroupsResponse.ProtoReflect.Descriptor instead.
 func (*ListGroupsResponse) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_group_proto_rawDescGZIP(), []int{12}
+	return file_grantd_v1_group_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListGroupsResponse) GetGroups() []*Group {
@@ -1124,7 +1192,7 @@ type ListMembershipsRequest struct {
 
 func (x *ListMembershipsRequest) Reset() {
 	*x = ListMembershipsRequest{}
-	mi := &file_grantd_v1_group_proto_msgTypes[13]
+	mi := &file_grantd_v1_group_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1136,7 +1204,7 @@ func (x *ListMembershipsRequest) String() string {
 func (*ListMembershipsRequest) ProtoMessage() {}
 
 func (x *ListMembershipsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_group_proto_msgTypes[13]
+	mi := &file_grantd_v1_group_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1149,7 +1217,7 @@ func (x *ListMembershipsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMembershipsRequest.ProtoReflect.Descriptor instead.
 func (*ListMembershipsRequest) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_group_proto_rawDescGZIP(), []int{13}
+	return file_grantd_v1_group_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListMembershipsRequest) GetGroup() string {
@@ -1233,7 +1301,7 @@ type ListMembershipsResponse struct {
 
 func (x *ListMembershipsResponse) Reset() {
 	*x = ListMembershipsResponse{}
-	mi := &file_grantd_v1_group_proto_msgTypes[14]
+	mi := &file_grantd_v1_group_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1245,7 +1313,7 @@ func (x *ListMembershipsResponse) String() string {
 func (*ListMembershipsResponse) ProtoMessage() {}
 
 func (x *ListMembershipsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_group_proto_msgTypes[14]
+	mi := &file_grantd_v1_group_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1258,7 +1326,7 @@ func (x *ListMembershipsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMembershipsResponse.ProtoReflect.Descriptor instead.
 func (*ListMembershipsResponse) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_group_proto_rawDescGZIP(), []int{14}
+	return file_grantd_v1_group_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListMembershipsResponse) GetMemberships() []*Membership {
@@ -1288,7 +1356,7 @@ type ListActionSetsRequest struct {
 
 func (x *ListActionSetsRequest) Reset() {
 	*x = ListActionSetsRequest{}
-	mi := &file_grantd_v1_group_proto_msgTypes[15]
+	mi := &file_grantd_v1_group_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1300,7 +1368,7 @@ func (x *ListActionSetsRequest) String() string {
 func (*ListActionSetsRequest) ProtoMessage() {}
 
 func (x *ListActionSetsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_group_proto_msgTypes[15]
+	mi := &file_grantd_v1_group_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1313,7 +1381,7 @@ func (x *ListActionSetsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListActionSetsRequest.ProtoReflect.Descriptor instead.
 func (*ListActionSetsRequest) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_group_proto_rawDescGZIP(), []int{15}
+	return file_grantd_v1_group_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListActionSetsRequest) GetPageSize() uint32 {
@@ -1348,7 +1416,7 @@ type ListActionSetsResponse struct {
 
 func (x *ListActionSetsResponse) Reset() {
 	*x = ListActionSetsResponse{}
-	mi := &file_grantd_v1_group_proto_msgTypes[16]
+	mi := &file_grantd_v1_group_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1360,7 +1428,7 @@ func (x *ListActionSetsResponse) String() string {
 func (*ListActionSetsResponse) ProtoMessage() {}
 
 func (x *ListActionSetsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_group_proto_msgTypes[16]
+	mi := &file_grantd_v1_group_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1373,7 +1441,7 @@ func (x *ListActionSetsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListActionSetsResponse.ProtoReflect.Descriptor instead.
 func (*ListActionSetsResponse) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_group_proto_rawDescGZIP(), []int{16}
+	return file_grantd_v1_group_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListActionSetsResponse) GetActionSets() []*ActionSet {
@@ -1402,7 +1470,7 @@ type MigrateDelegationsRequest_Delegation struct {
 
 func (x *MigrateDelegationsRequest_Delegation) Reset() {
 	*x = MigrateDelegationsRequest_Delegation{}
-	mi := &file_grantd_v1_group_proto_msgTypes[17]
+	mi := &file_grantd_v1_group_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1414,7 +1482,7 @@ func (x *MigrateDelegationsRequest_Delegation) String() string {
 func (*MigrateDelegationsRequest_Delegation) ProtoMessage() {}
 
 func (x *MigrateDelegationsRequest_Delegation) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_group_proto_msgTypes[17]
+	mi := &file_grantd_v1_group_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1427,7 +1495,7 @@ func (x *MigrateDelegationsRequest_Delegation) ProtoReflect() protoreflect.Messa
 
 // Deprecated: Use MigrateDelegationsRequest_Delegation.ProtoReflect.Descriptor instead.
 func (*MigrateDelegationsRequest_Delegation) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_group_proto_rawDescGZIP(), []int{10, 0}
+	return file_grantd_v1_group_proto_rawDescGZIP(), []int{11, 0}
 }
 
 func (x *MigrateDelegationsRequest_Delegation) GetGrantId() string {
@@ -1491,7 +1559,12 @@ const file_grantd_v1_group_proto_rawDesc = "" +
 	"\x06admins\x18\x04 \x01(\v2\x15.grantd.v1.PrincipalsR\x06admins\x12\x16\n" +
 	"\x06reason\x18\x05 \x01(\tR\x06reason\x12\x1d\n" +
 	"\n" +
-	"reuse_name\x18( \x01(\bR\treuseName\"e\n" +
+	"reuse_name\x18( \x01(\bR\treuseName\"\x87\x01\n" +
+	"\x12UpdateGroupRequest\x12!\n" +
+	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12\x14\n" +
+	"\x05group\x18\x02 \x01(\tR\x05group\x12 \n" +
+	"\vdescription\x18\x03 \x01(\tR\vdescription\x12\x16\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\"e\n" +
 	"\x12DeleteGroupRequest\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12\x16\n" +
@@ -1592,41 +1665,42 @@ func file_grantd_v1_group_proto_rawDescGZIP() []byte {
 	return file_grantd_v1_group_proto_rawDescData
 }
 
-var file_grantd_v1_group_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_grantd_v1_group_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_grantd_v1_group_proto_goTypes = []any{
 	(*Group)(nil),                                // 0: grantd.v1.Group
 	(*Membership)(nil),                           // 1: grantd.v1.Membership
 	(*ActionSet)(nil),                            // 2: grantd.v1.ActionSet
 	(*CreateGroupRequest)(nil),                   // 3: grantd.v1.CreateGroupRequest
-	(*DeleteGroupRequest)(nil),                   // 4: grantd.v1.DeleteGroupRequest
-	(*GroupAdminRequest)(nil),                    // 5: grantd.v1.GroupAdminRequest
-	(*AddMemberRequest)(nil),                     // 6: grantd.v1.AddMemberRequest
-	(*RemoveMemberRequest)(nil),                  // 7: grantd.v1.RemoveMemberRequest
-	(*ActionSetRequest)(nil),                     // 8: grantd.v1.ActionSetRequest
-	(*DeleteActionSetRequest)(nil),               // 9: grantd.v1.DeleteActionSetRequest
-	(*MigrateDelegationsRequest)(nil),            // 10: grantd.v1.MigrateDelegationsRequest
-	(*ListGroupsRequest)(nil),                    // 11: grantd.v1.ListGroupsRequest
-	(*ListGroupsResponse)(nil),                   // 12: grantd.v1.ListGroupsResponse
-	(*ListMembershipsRequest)(nil),               // 13: grantd.v1.ListMembershipsRequest
-	(*ListMembershipsResponse)(nil),              // 14: grantd.v1.ListMembershipsResponse
-	(*ListActionSetsRequest)(nil),                // 15: grantd.v1.ListActionSetsRequest
-	(*ListActionSetsResponse)(nil),               // 16: grantd.v1.ListActionSetsResponse
-	(*MigrateDelegationsRequest_Delegation)(nil), // 17: grantd.v1.MigrateDelegationsRequest.Delegation
-	(*Principals)(nil),                           // 18: grantd.v1.Principals
-	(*timestamppb.Timestamp)(nil),                // 19: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),                  // 20: google.protobuf.Duration
-	(*ImportOptions)(nil),                        // 21: grantd.v1.ImportOptions
+	(*UpdateGroupRequest)(nil),                   // 4: grantd.v1.UpdateGroupRequest
+	(*DeleteGroupRequest)(nil),                   // 5: grantd.v1.DeleteGroupRequest
+	(*GroupAdminRequest)(nil),                    // 6: grantd.v1.GroupAdminRequest
+	(*AddMemberRequest)(nil),                     // 7: grantd.v1.AddMemberRequest
+	(*RemoveMemberRequest)(nil),                  // 8: grantd.v1.RemoveMemberRequest
+	(*ActionSetRequest)(nil),                     // 9: grantd.v1.ActionSetRequest
+	(*DeleteActionSetRequest)(nil),               // 10: grantd.v1.DeleteActionSetRequest
+	(*MigrateDelegationsRequest)(nil),            // 11: grantd.v1.MigrateDelegationsRequest
+	(*ListGroupsRequest)(nil),                    // 12: grantd.v1.ListGroupsRequest
+	(*ListGroupsResponse)(nil),                   // 13: grantd.v1.ListGroupsResponse
+	(*ListMembershipsRequest)(nil),               // 14: grantd.v1.ListMembershipsRequest
+	(*ListMembershipsResponse)(nil),              // 15: grantd.v1.ListMembershipsResponse
+	(*ListActionSetsRequest)(nil),                // 16: grantd.v1.ListActionSetsRequest
+	(*ListActionSetsResponse)(nil),               // 17: grantd.v1.ListActionSetsResponse
+	(*MigrateDelegationsRequest_Delegation)(nil), // 18: grantd.v1.MigrateDelegationsRequest.Delegation
+	(*Principals)(nil),                           // 19: grantd.v1.Principals
+	(*timestamppb.Timestamp)(nil),                // 20: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),                  // 21: google.protobuf.Duration
+	(*ImportOptions)(nil),                        // 22: grantd.v1.ImportOptions
 }
 var file_grantd_v1_group_proto_depIdxs = []int32{
-	18, // 0: grantd.v1.Group.admins:type_name -> grantd.v1.Principals
-	19, // 1: grantd.v1.Membership.not_before:type_name -> google.protobuf.Timestamp
-	19, // 2: grantd.v1.Membership.expires_at:type_name -> google.protobuf.Timestamp
-	18, // 3: grantd.v1.CreateGroupRequest.admins:type_name -> grantd.v1.Principals
-	20, // 4: grantd.v1.AddMemberRequest.ttl:type_name -> google.protobuf.Duration
-	19, // 5: grantd.v1.AddMemberRequest.expires_at:type_name -> google.protobuf.Timestamp
-	19, // 6: grantd.v1.AddMemberRequest.not_before:type_name -> google.protobuf.Timestamp
-	21, // 7: grantd.v1.AddMemberRequest.import_options:type_name -> grantd.v1.ImportOptions
-	17, // 8: grantd.v1.MigrateDelegationsRequest.delegations:type_name -> grantd.v1.MigrateDelegationsRequest.Delegation
+	19, // 0: grantd.v1.Group.admins:type_name -> grantd.v1.Principals
+	20, // 1: grantd.v1.Membership.not_before:type_name -> google.protobuf.Timestamp
+	20, // 2: grantd.v1.Membership.expires_at:type_name -> google.protobuf.Timestamp
+	19, // 3: grantd.v1.CreateGroupRequest.admins:type_name -> grantd.v1.Principals
+	21, // 4: grantd.v1.AddMemberRequest.ttl:type_name -> google.protobuf.Duration
+	20, // 5: grantd.v1.AddMemberRequest.expires_at:type_name -> google.protobuf.Timestamp
+	20, // 6: grantd.v1.AddMemberRequest.not_before:type_name -> google.protobuf.Timestamp
+	22, // 7: grantd.v1.AddMemberRequest.import_options:type_name -> grantd.v1.ImportOptions
+	18, // 8: grantd.v1.MigrateDelegationsRequest.delegations:type_name -> grantd.v1.MigrateDelegationsRequest.Delegation
 	0,  // 9: grantd.v1.ListGroupsResponse.groups:type_name -> grantd.v1.Group
 	1,  // 10: grantd.v1.ListMembershipsResponse.memberships:type_name -> grantd.v1.Membership
 	2,  // 11: grantd.v1.ListActionSetsResponse.action_sets:type_name -> grantd.v1.ActionSet
@@ -1650,7 +1724,7 @@ func file_grantd_v1_group_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_grantd_v1_group_proto_rawDesc), len(file_grantd_v1_group_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1435,6 +1435,7 @@ type Write struct {
 	//	*Write_PutCondition
 	//	*Write_DeleteCondition
 	//	*Write_SetOwner
+	//	*Write_UpdateGroup
 	//	*Write_AtomicWrite
 	//	*Write_MigrateDelegations
 	Operation     isWrite_Operation `protobuf_oneof:"operation"`
@@ -1938,6 +1939,15 @@ func (x *Write) GetSetOwner() *SetOwnerRequest {
 	return nil
 }
 
+func (x *Write) GetUpdateGroup() *UpdateGroupRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*Write_UpdateGroup); ok {
+			return x.UpdateGroup
+		}
+	}
+	return nil
+}
+
 func (x *Write) GetAtomicWrite() *AtomicWriteRequest {
 	if x != nil {
 		if x, ok := x.Operation.(*Write_AtomicWrite); ok {
@@ -2164,6 +2174,10 @@ type Write_SetOwner struct {
 	SetOwner *SetOwnerRequest `protobuf:"bytes,90,opt,name=set_owner,json=setOwner,proto3,oneof"`
 }
 
+type Write_UpdateGroup struct {
+	UpdateGroup *UpdateGroupRequest `protobuf:"bytes,91,opt,name=update_group,json=updateGroup,proto3,oneof"`
+}
+
 type Write_AtomicWrite struct {
 	AtomicWrite *AtomicWriteRequest `protobuf:"bytes,84,opt,name=atomic_write,json=atomicWrite,proto3,oneof"`
 }
@@ -2273,6 +2287,8 @@ func (*Write_PutCondition) isWrite_Operation() {}
 func (*Write_DeleteCondition) isWrite_Operation() {}
 
 func (*Write_SetOwner) isWrite_Operation() {}
+
+func (*Write_UpdateGroup) isWrite_Operation() {}
 
 func (*Write_AtomicWrite) isWrite_Operation() {}
 
@@ -3307,7 +3323,7 @@ const file_grantd_v1_write_proto_rawDesc = "" +
 	"\x05Audit\x12\x15\n" +
 	"\x11AUDIT_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aROUTINE\x10\x01\x12\f\n" +
-	"\bSECURITY\x10\x02\"\x98#\n" +
+	"\bSECURITY\x10\x02\"\xe8#\n" +
 	"\x05Write\x12;\n" +
 	"\x05grant\x18\x01 \x01(\v2\x17.grantd.v1.GrantRequestB\n" +
 	"\xa2\x9f\x19\x06\b\x01\x10\x01\x18\x01H\x00R\x05grant\x12D\n" +
@@ -3416,6 +3432,8 @@ const file_grantd_v1_write_proto_rawDesc = "" +
 	"\xa2\x9f\x19\x06\b\x02\x10\x02\x18\x05H\x00R\x0fdeleteCondition\x12E\n" +
 	"\tset_owner\x18Z \x01(\v2\x1a.grantd.v1.SetOwnerRequestB\n" +
 	"\xa2\x9f\x19\x06\b\x01\x10\x01\x18\x05H\x00R\bsetOwner\x12N\n" +
+	"\fupdate_group\x18[ \x01(\v2\x1d.grantd.v1.UpdateGroupRequestB\n" +
+	"\xa2\x9f\x19\x06\b\x01\x10\x01\x18\x05H\x00R\vupdateGroup\x12N\n" +
 	"\fatomic_write\x18T \x01(\v2\x1d.grantd.v1.AtomicWriteRequestB\n" +
 	"\xa2\x9f\x19\x06\b\x01\x10\x01\x18\x05H\x00R\vatomicWrite\x12c\n" +
 	"\x13migrate_delegations\x18$ \x01(\v2$.grantd.v1.MigrateDelegationsRequestB\n" +
@@ -3566,14 +3584,15 @@ var file_grantd_v1_write_proto_goTypes = []any{
 	(*PutConditionRequest)(nil),          // 59: grantd.v1.PutConditionRequest
 	(*DeleteConditionRequest)(nil),       // 60: grantd.v1.DeleteConditionRequest
 	(*SetOwnerRequest)(nil),              // 61: grantd.v1.SetOwnerRequest
-	(*MigrateDelegationsRequest)(nil),    // 62: grantd.v1.MigrateDelegationsRequest
-	(*Grant)(nil),                        // 63: grantd.v1.Grant
-	(*Error)(nil),                        // 64: grantd.v1.Error
-	(*Entitlement)(nil),                  // 65: grantd.v1.Entitlement
-	(*AccessRequest)(nil),                // 66: grantd.v1.AccessRequest
-	(*Membership)(nil),                   // 67: grantd.v1.Membership
-	(*DenyRule)(nil),                     // 68: grantd.v1.DenyRule
-	(*descriptorpb.FieldOptions)(nil),    // 69: google.protobuf.FieldOptions
+	(*UpdateGroupRequest)(nil),           // 62: grantd.v1.UpdateGroupRequest
+	(*MigrateDelegationsRequest)(nil),    // 63: grantd.v1.MigrateDelegationsRequest
+	(*Grant)(nil),                        // 64: grantd.v1.Grant
+	(*Error)(nil),                        // 65: grantd.v1.Error
+	(*Entitlement)(nil),                  // 66: grantd.v1.Entitlement
+	(*AccessRequest)(nil),                // 67: grantd.v1.AccessRequest
+	(*Membership)(nil),                   // 68: grantd.v1.Membership
+	(*DenyRule)(nil),                     // 69: grantd.v1.DenyRule
+	(*descriptorpb.FieldOptions)(nil),    // 70: google.protobuf.FieldOptions
 }
 var file_grantd_v1_write_proto_depIdxs = []int32{
 	28,  // 0: grantd.v1.GrantRequest.ttl:type_name -> google.protobuf.Duration
@@ -3650,41 +3669,42 @@ var file_grantd_v1_write_proto_depIdxs = []int32{
 	59,  // 71: grantd.v1.Write.put_condition:type_name -> grantd.v1.PutConditionRequest
 	60,  // 72: grantd.v1.Write.delete_condition:type_name -> grantd.v1.DeleteConditionRequest
 	61,  // 73: grantd.v1.Write.set_owner:type_name -> grantd.v1.SetOwnerRequest
-	21,  // 74: grantd.v1.Write.atomic_write:type_name -> grantd.v1.AtomicWriteRequest
-	62,  // 75: grantd.v1.Write.migrate_delegations:type_name -> grantd.v1.MigrateDelegationsRequest
-	63,  // 76: grantd.v1.WriteResult.grant:type_name -> grantd.v1.Grant
-	29,  // 77: grantd.v1.WriteResult.time_floor:type_name -> google.protobuf.Timestamp
-	64,  // 78: grantd.v1.WriteResult.error:type_name -> grantd.v1.Error
-	65,  // 79: grantd.v1.WriteResult.entitlement:type_name -> grantd.v1.Entitlement
-	66,  // 80: grantd.v1.WriteResult.request:type_name -> grantd.v1.AccessRequest
-	19,  // 81: grantd.v1.WriteResult.removal:type_name -> grantd.v1.Removal
-	67,  // 82: grantd.v1.WriteResult.membership:type_name -> grantd.v1.Membership
-	68,  // 83: grantd.v1.WriteResult.deny_rule:type_name -> grantd.v1.DenyRule
-	18,  // 84: grantd.v1.WriteResult.results:type_name -> grantd.v1.WriteResult
-	17,  // 85: grantd.v1.BatchWriteRequest.writes:type_name -> grantd.v1.Write
-	23,  // 86: grantd.v1.BatchWriteRequest.preconditions:type_name -> grantd.v1.Precondition
-	22,  // 87: grantd.v1.AtomicWriteRequest.writes:type_name -> grantd.v1.AtomicStep
-	23,  // 88: grantd.v1.AtomicWriteRequest.preconditions:type_name -> grantd.v1.Precondition
-	2,   // 89: grantd.v1.AtomicStep.grant:type_name -> grantd.v1.GrantRequest
-	3,   // 90: grantd.v1.AtomicStep.delegate:type_name -> grantd.v1.DelegateRequest
-	6,   // 91: grantd.v1.AtomicStep.revoke:type_name -> grantd.v1.RevokeRequest
-	42,  // 92: grantd.v1.AtomicStep.create_group:type_name -> grantd.v1.CreateGroupRequest
-	32,  // 93: grantd.v1.AtomicStep.add_member:type_name -> grantd.v1.AddMemberRequest
-	31,  // 94: grantd.v1.AtomicStep.remove_member:type_name -> grantd.v1.RemoveMemberRequest
-	45,  // 95: grantd.v1.AtomicStep.put_action_set:type_name -> grantd.v1.ActionSetRequest
-	57,  // 96: grantd.v1.AtomicStep.put_deny_rule:type_name -> grantd.v1.PutDenyRuleRequest
-	58,  // 97: grantd.v1.AtomicStep.delete_deny_rule:type_name -> grantd.v1.DeleteDenyRuleRequest
-	59,  // 98: grantd.v1.AtomicStep.put_condition:type_name -> grantd.v1.PutConditionRequest
-	60,  // 99: grantd.v1.AtomicStep.delete_condition:type_name -> grantd.v1.DeleteConditionRequest
-	18,  // 100: grantd.v1.BatchWriteResponse.results:type_name -> grantd.v1.WriteResult
-	27,  // 101: grantd.v1.RecordAuthorityScopesRequest.scopes:type_name -> grantd.v1.AuthorityScope
-	69,  // 102: grantd.v1.declaration:extendee -> google.protobuf.FieldOptions
-	16,  // 103: grantd.v1.declaration:type_name -> grantd.v1.WriteDeclaration
-	104, // [104:104] is the sub-list for method output_type
-	104, // [104:104] is the sub-list for method input_type
-	103, // [103:104] is the sub-list for extension type_name
-	102, // [102:103] is the sub-list for extension extendee
-	0,   // [0:102] is the sub-list for field type_name
+	62,  // 74: grantd.v1.Write.update_group:type_name -> grantd.v1.UpdateGroupRequest
+	21,  // 75: grantd.v1.Write.atomic_write:type_name -> grantd.v1.AtomicWriteRequest
+	63,  // 76: grantd.v1.Write.migrate_delegations:type_name -> grantd.v1.MigrateDelegationsRequest
+	64,  // 77: grantd.v1.WriteResult.grant:type_name -> grantd.v1.Grant
+	29,  // 78: grantd.v1.WriteResult.time_floor:type_name -> google.protobuf.Timestamp
+	65,  // 79: grantd.v1.WriteResult.error:type_name -> grantd.v1.Error
+	66,  // 80: grantd.v1.WriteResult.entitlement:type_name -> grantd.v1.Entitlement
+	67,  // 81: grantd.v1.WriteResult.request:type_name -> grantd.v1.AccessRequest
+	19,  // 82: grantd.v1.WriteResult.removal:type_name -> grantd.v1.Removal
+	68,  // 83: grantd.v1.WriteResult.membership:type_name -> grantd.v1.Membership
+	69,  // 84: grantd.v1.WriteResult.deny_rule:type_name -> grantd.v1.DenyRule
+	18,  // 85: grantd.v1.WriteResult.results:type_name -> grantd.v1.WriteResult
+	17,  // 86: grantd.v1.BatchWriteRequest.writes:type_name -> grantd.v1.Write
+	23,  // 87: grantd.v1.BatchWriteRequest.preconditions:type_name -> grantd.v1.Precondition
+	22,  // 88: grantd.v1.AtomicWriteRequest.writes:type_name -> grantd.v1.AtomicStep
+	23,  // 89: grantd.v1.AtomicWriteRequest.preconditions:type_name -> grantd.v1.Precondition
+	2,   // 90: grantd.v1.AtomicStep.grant:type_name -> grantd.v1.GrantRequest
+	3,   // 91: grantd.v1.AtomicStep.delegate:type_name -> grantd.v1.DelegateRequest
+	6,   // 92: grantd.v1.AtomicStep.revoke:type_name -> grantd.v1.RevokeRequest
+	42,  // 93: grantd.v1.AtomicStep.create_group:type_name -> grantd.v1.CreateGroupRequest
+	32,  // 94: grantd.v1.AtomicStep.add_member:type_name -> grantd.v1.AddMemberRequest
+	31,  // 95: grantd.v1.AtomicStep.remove_member:type_name -> grantd.v1.RemoveMemberRequest
+	45,  // 96: grantd.v1.AtomicStep.put_action_set:type_name -> grantd.v1.ActionSetRequest
+	57,  // 97: grantd.v1.AtomicStep.put_deny_rule:type_name -> grantd.v1.PutDenyRuleRequest
+	58,  // 98: grantd.v1.AtomicStep.delete_deny_rule:type_name -> grantd.v1.DeleteDenyRuleRequest
+	59,  // 99: grantd.v1.AtomicStep.put_condition:type_name -> grantd.v1.PutConditionRequest
+	60,  // 100: grantd.v1.AtomicStep.delete_condition:type_name -> grantd.v1.DeleteConditionRequest
+	18,  // 101: grantd.v1.BatchWriteResponse.results:type_name -> grantd.v1.WriteResult
+	27,  // 102: grantd.v1.RecordAuthorityScopesRequest.scopes:type_name -> grantd.v1.AuthorityScope
+	70,  // 103: grantd.v1.declaration:extendee -> google.protobuf.FieldOptions
+	16,  // 104: grantd.v1.declaration:type_name -> grantd.v1.WriteDeclaration
+	105, // [105:105] is the sub-list for method output_type
+	105, // [105:105] is the sub-list for method input_type
+	104, // [104:105] is the sub-list for extension type_name
+	103, // [103:104] is the sub-list for extension extendee
+	0,   // [0:103] is the sub-list for field type_name
 }
 
 func init() { file_grantd_v1_write_proto_init() }
@@ -3753,6 +3773,7 @@ func file_grantd_v1_write_proto_init() {
 		(*Write_PutCondition)(nil),
 		(*Write_DeleteCondition)(nil),
 		(*Write_SetOwner)(nil),
+		(*Write_UpdateGroup)(nil),
 		(*Write_AtomicWrite)(nil),
 		(*Write_MigrateDelegations)(nil),
 	}

@@ -106,6 +106,10 @@ var operationTests = []struct {
 		f.RunWrite("admin", `put_condition {name: "x" expression: "true"}`)
 		return f.ParseWrite(`delete_condition {name: "x"}`)
 	}, []string{"admin"}, false, true},
+	{"update group", func(f *statetest.Fixture, _ *pb.Grant) *pb.Write {
+		f.RunWrite("admin", `create_group {group: "described"}`)
+		return f.ParseWrite(`update_group {group: "described" description: "x"}`)
+	}, []string{"admin"}, true, false},
 	{"set owner", newGroupWriter(`set_owner {items: "group x" owner: "x"}`), []string{"admin"}, true, false},
 	{"atomic write", newGroupWriter(`atomic_write {writes {create_group {group: "x"}}}`), []string{"admin"}, true, false},
 	{"migrate delegations", newGroupWriter(`migrate_delegations {last: true}`), []string{"admin"}, false, false},

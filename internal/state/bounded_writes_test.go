@@ -116,6 +116,8 @@ func (s *expensiveState) listBoundedWrites() []boundedWrite {
 		{"admin", `put_deny_rule {name: "x" resource: "x" action_sets: "set3" ttl {seconds: 9}}`, 1, byExpandedSets, statetest.Succeeded},
 		{"admin", `delete_deny_rule {name: "x"}`, 1, byExpandedSets, statetest.Succeeded},
 		{"admin", `put_condition {name: "x" expression: "true"}`, 1, constantWork, statetest.Succeeded},
+		{"admin", `create_group {group: "described"}`, 1, constantWork, statetest.Succeeded},
+		{"admin", `update_group {group: "described" description: "x"}`, 1, constantWork, statetest.Succeeded},
 		{"admin", `set_owner {items: "group x" owner: "x"}`, 1, constantWork, statetest.Succeeded},
 		{"admin", `delete_condition {name: "x"}`, 1, constantWork, statetest.Succeeded},
 		{"admin", `atomic_write {writes {put_action_set {name: "set3" actions: "read"}}}`, 1, byExpandedSets, statetest.Succeeded},

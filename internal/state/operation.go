@@ -102,6 +102,8 @@ func newOperation(write *pb.Write) execution.Operation {
 		return grants.NewRenew(request.Renew)
 	case *pb.Write_CreateGroup:
 		return groups.NewCreateGroup(request.CreateGroup)
+	case *pb.Write_UpdateGroup:
+		return groups.NewUpdateGroup(request.UpdateGroup)
 	case *pb.Write_DeleteGroup:
 		return groups.NewDeleteGroup(request.DeleteGroup)
 	case *pb.Write_AddGroupAdmin:

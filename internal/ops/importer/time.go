@@ -48,6 +48,12 @@ var (
 	)
 )
 
+// ParseTime accepts the spellings of a time that have one meaning, given the options in f.
+func (f *Format) ParseTime(text string) (time.Time, error) {
+	instant, _, err := f.parseTime(text)
+	return instant, err
+}
+
 // parseTime accepts the spellings that have one meaning, given the options in f. A date alone means 00:00.
 // impliedOrder is set if text can be read in only one order, such as 13/02/2030, and f has none.
 func (f *Format) parseTime(text string) (_ time.Time, impliedOrder DateOrder, _ error) {

@@ -69,6 +69,7 @@ var (
 var (
 	SetOwner       = newVerb("set an owner", RoleAdmin)
 	ListOwnedItems = newVerb("list owned items", RoleAuditor)
+	UpdateGroup    = newVerb("update a group", RoleAdmin)
 	ReuseGroupName = newVerb("reuse the name of a deleted group", RoleAdmin)
 )
 

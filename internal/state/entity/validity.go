@@ -18,6 +18,12 @@ const MaxGrantTime = 7_258_118_400 * model.Time(time.Second)
 // time to a write's release, because a replica denies a grant only once the released floor is within this margin of its end.
 const MinRenewalMargin = 500 * time.Millisecond
 
+// The values of an entitlement that omits max_ttl or approval_timeout.
+const (
+	DefaultMaxTTL          = 15 * time.Minute
+	DefaultApprovalTimeout = time.Hour
+)
+
 // Validity is the period [NotBefore, ExpiresAt).
 type Validity struct{ NotBefore, ExpiresAt model.Time }
 

@@ -27,9 +27,7 @@ const (
 	maxIssuerEntitlementCount = 1000
 	maxRequiredApprovals      = 8
 
-	defaultMaxTTL          = 15 * time.Minute
-	defaultApprovalTimeout = time.Hour
-	maxApprovalTimeout     = 7 * 24 * time.Hour
+	maxApprovalTimeout = 7 * 24 * time.Hour
 )
 
 type createEntitlementOperation struct{ *pb.CreateEntitlementRequest }
@@ -130,8 +128,8 @@ func defineEntitlement(
 	for position, part := range created.AdditionalResources {
 		created.AdditionalResources[position] = entity.NewPart(e.ParsePattern(part.Resource), model.CanonicalizeActions(part.Actions))
 	}
-	created.MaxTtl = cmp.Or(created.MaxTtl, durationpb.New(defaultMaxTTL))
-	created.ApprovalTimeout = cmp.Or(created.ApprovalTimeout, durationpb.New(defaultApprovalTimeout))
+	created.MaxTtl = cmp.Or(created.MaxTtl, durationpb.New(entity.DefaultMaxTTL))
+	created.ApprovalTimeout = cmp.Or(created.ApprovalTimeout, durationpb.New(entity.DefaultApprovalTimeout))
 	var refusal *apierror.Error
 	created.Issuer, refusal = authorizeIssuer(created, e.Summary.Access, e.Caller, created.MaxTtl.AsDuration())
 	created.Author = newAuthor(e, created.Issuer)

@@ -79,6 +79,27 @@ func findAuthorizedGroup(e *execution.Context, name string, verb *access.Verb) (
 	return group, cmp.Or(e.Authorize(verb, access.Cluster), refusal)
 }
 
+type updateGroupOperation struct{ *pb.UpdateGroupRequest }
+
+// NewUpdateGroup returns the operation of Write.UpdateGroup.
+func NewUpdateGroup(request *pb.UpdateGroupRequest) execution.Operation {
+	return updateGroupOperation{request}
+}
+
+func (o updateGroupOperation) ValidateRequest() *apierror.Error {
+	return cmp.Or(validation.ValidateStoredName(validation.GroupField, o.GetGroup()),
+		model.ValidateText("description", o.GetDescription(), validation.MaxReasonBytes))
+}
+
+func (o updateGroupOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
+	group, refusal := findAuthorizedGroup(e, o.Group, access.UpdateGroup)
+	if refusal == nil {
+		group.Description = o.Description
+		e.Groups.PutGroup(group)
+	}
+	return refusal
+}
+
 type deleteGroupOperation struct{ *pb.DeleteGroupRequest }
 
 // NewDeleteGroup returns the operation of Write.DeleteGroup.
