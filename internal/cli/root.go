@@ -18,6 +18,7 @@ func newRootCommand() *cobra.Command {
 		newCheckCommand(), newExecCommand(), newSuperviseCommand(), newAdmitCommand(), newExplainCommand(), newGetCommand(), newListCommand(),
 		newListSubjectsCommand(), newListResourcesCommand(), newListActionsCommand(), newOperationIDCommand(),
 	)
+	addCommandGroup(root, "Configuration files:", newApplyCommand(), newTestCommand())
 	addCommandGroup(root, "Sign-in:", newLoginCommand(), newLogoutCommand(), newTokenCommand())
 	addCommandGroup(root, "Elevated access:",
 		newWhoAmICommand(), newEntitlementCommand(), newDirectoryCommand(), newRequestCommand(), newRequestsCommand(),

@@ -14,7 +14,6 @@ import (
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/ops/importer"
-	"polaris.example/grantd/internal/server/authn"
 )
 
 const (
@@ -37,7 +36,7 @@ func (s *Server) LoadSeed(ctx context.Context, path string, format importer.Form
 		return fmt.Errorf("%w\neach line must be one whole write, such as %s", err, exampleWrite)
 	}
 	for batch := range slices.Chunk(writes, seedBatchSize) {
-		response, err := seedWriter{s.backend}.BatchWrite(ctx, &pb.BatchWriteRequest{Writes: batch})
+		response, err := s.BatchWrite(ctx, &pb.BatchWriteRequest{Writes: batch})
 		if err != nil {
 			return err
 		}
@@ -64,16 +63,6 @@ func (s *Server) importRows(ctx context.Context, content []byte, format importer
 	if expiredCount := rows.GetSummary().ExpiredCount; expiredCount > 0 {
 		return fmt.Errorf("expires_at has passed in %d of the rows", expiredCount)
 	}
-	err := rows.Send(ctx, bytes.NewReader(content), seedWriter{s.backend})
+	err := rows.Send(ctx, bytes.NewReader(content), s)
 	return cmp.Or(err, rowError)
-}
-
-// seedWriter writes as the admin.
-type seedWriter struct{ backend backend }
-
-func (w seedWriter) BatchWrite(ctx context.Context, request *pb.BatchWriteRequest) (*pb.BatchWriteResponse, error) {
-	ctx = authn.WithCaller(ctx, newCaller(adminSubject, nil))
-	response, err := w.backend.CallMethod(ctx, pb.PermissionService_BatchWrite_FullMethodName, request)
-	batch, _ := response.(*pb.BatchWriteResponse)
-	return batch, err
 }

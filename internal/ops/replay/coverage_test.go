@@ -37,6 +37,8 @@ var reasonsByUnreplayedKind = map[string]string{
 	"report_node_keys":        "each node reports its present files again",
 	"migrate_delegations":     "the leader runs the migration again",
 	"record_notification":     "the webhook is sent again",
+	"set_owner":               "an owner confers no access",
+	"update_group":            "changes only a description",
 	"set_quota":               "a lower quota ends no access",
 }
 

@@ -45,6 +45,7 @@ const (
 	indirectIssuerTag  = 31<<3 | uint64(protowire.BytesType)
 
 	inheritedConditionTag = 33<<3 | uint64(protowire.BytesType)
+	ownerTag              = 40<<3 | uint64(protowire.BytesType)
 )
 
 // DecodeRecord sets record from value, an encoded wire.StoredGrant. It is the only conversion from the store to the check index,
@@ -113,7 +114,7 @@ func DecodeRecord(record *model.Record, id model.ID, value []byte) error {
 		case renewedIndexTag:
 			record.RenewedIndex = number
 		case delegationDepthTag, issuerTag, reasonTag, requestKeyTag, breakGlassTag, bucketTag, renewedAtTag, revocationTag,
-			rootOfGroupTag, createdAtTag, quotaBytesTag, indirectIssuerTag, inheritedConditionTag:
+			rootOfGroupTag, createdAtTag, quotaBytesTag, indirectIssuerTag, inheritedConditionTag, ownerTag:
 		default:
 			return fmt.Errorf("the stored grant has the unknown field number %d with wire type %d", tag>>3, tag&7)
 		}

@@ -15,6 +15,10 @@ func (r *Reader) ListOwnedItems(caller *wire.Caller, request *pb.ListOwnedItemsR
 	if refusal = cmp.Or(refusal, r.summary.Access.Authorize(caller, access.ListOwnedItems, access.Cluster)); refusal != nil {
 		return nil, r.finishQuery(0, refusal)
 	}
-	tables.ScanOwnedItems(r.view, request.GetPageToken(), func(owned *pb.OwnedItem) bool { return result.addCandidate(owned, owned.Item, true) })
+	tables.ScanOwnedItems(
+		r.view,
+		request.GetPageToken(),
+		func(owned *pb.OwnedItem) bool { return result.addCandidate(owned, owned.Item, true) },
+	)
 	return &pb.ListOwnedItemsResponse{Items: result.items, NextPageToken: result.nextToken}, r.finishQuery(r.summary.Index, nil)
 }

@@ -1,7 +1,9 @@
 package elevation
 
+import "polaris.example/grantd/internal/state/entity"
+
 const (
-	DefaultApprovalTimeout = defaultApprovalTimeout
-	DefaultMaxTTL          = defaultMaxTTL
+	DefaultApprovalTimeout = entity.DefaultApprovalTimeout
+	DefaultMaxTTL          = entity.DefaultMaxTTL
 	MaxPendingRequestCount = maxPendingRequestCount
 )

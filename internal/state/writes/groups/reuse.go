@@ -23,7 +23,13 @@ func (o createGroupOperation) FindFormat5Feature() string {
 // The deletion has revoked the group's grants and its own memberships, and has marked the deny rules and conditions.
 func (o createGroupOperation) checkNameReuse(e *execution.Context) *apierror.Error {
 	newRefusal := func(cause string) *apierror.Error {
-		return apierror.NewForField(apierror.FailedPrecondition, validation.GroupField, "group %s was deleted, and %s", model.Quote(o.Group), cause)
+		return apierror.NewForField(
+			apierror.FailedPrecondition,
+			validation.GroupField,
+			"group %s was deleted, and %s",
+			model.Quote(o.Group),
+			cause,
+		)
 	}
 	switch {
 	case !e.HasRule(migration.GroupNamesAreReusable):
