@@ -119,6 +119,7 @@ The [glossary](../docs/glossary.md) defines the terms. An entry's figures, names
 |  | [grant-representation](decisions/grant-representation.md) | What keeps a boundary from dropping a field of a grant? |
 |  | [authorization-table](decisions/authorization-table.md) | Where is it declared what each role permits? |
 |  | [deny-rules-and-conditions](decisions/deny-rules-and-conditions.md) | How do restrictions of grants stay linearizable? |
+|  | [configuration-files](decisions/configuration-files.md) | How does a file own, change and prune access? |
 |  | [atomic-writes](decisions/atomic-writes.md) | How is a batch atomic if the check index cannot roll back? |
 | Verification | [models](decisions/models.md) | What did model checking find? |
 |  | [simulator](decisions/simulator.md) | What does the simulator cover, and can it fail? |

@@ -142,7 +142,7 @@ var groupDeletionForm = formHandler{
 	isRemoval: true, summary: "Group deleted.",
 	describeForm: func(p *page) (*form, error) {
 		view := p.forms.newConfirmation("Delete this group?", "Its grants and memberships end, and so does all that its members have "+
-			"delegated or requested through it, pending requests too. Its name cannot be used again.", "Delete", "group")
+			"delegated or requested through it, pending requests too. Only a configuration file can use its name again.", "Delete", "group")
 		if err := p.forms.addEndingCounts(view, "", p.GetField("group")); err != nil {
 			return view, err
 		}
