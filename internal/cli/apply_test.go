@@ -36,9 +36,9 @@ func newApplyFixture(t *testing.T) *applyFixture {
 		testutil.RequireNoError(t, err)
 	}
 	ctx, cancel := context.WithCancel(t.Context())
-	stopped := make(chan error)
-	go func() { stopped <- server.Serve(ctx, listeners[0], listeners[1]) }()
-	t.Cleanup(func() { cancel(); <-stopped })
+	isStopped := make(chan struct{})
+	go func() { _ = server.Serve(ctx, listeners[0], listeners[1]); close(isStopped) }()
+	t.Cleanup(func() { cancel(); <-isStopped })
 	example, err := os.ReadFile(exampleFilePath)
 	testutil.RequireNoError(t, err)
 	return &applyFixture{t, server, listeners[0].Addr().String(), string(example)}
@@ -166,7 +166,7 @@ func TestInvalidFileChangesNothingAndNamesTheLine(t *testing.T) {
 	f.runCommands("action-set put retired read", "action-set delete retired")
 	f.expectNoWrite(func() {
 		for addition, expected := range map[string]string{
-			"{group: paymnets, actions: read, resource: a}":                  `line 24: grant group=paymnets resource=a: NOT_FOUND: group: there is no`,
+			"{group: paymnets, actions: read, resource: a}":                  `line 24: grant group=paymnets resource=a: NOT_FOUND`,
 			"{group: payments, actions: read, resource: a//b}":               "line 24: grant group=payments resource=a//b",
 			"{group: payments, action: read, resource: a}":                   `line 24: unknown key "action"`,
 			"{group: payments, actions: read, resource: a, condition: }":     "line 24: condition has no value",

@@ -50,13 +50,18 @@ func newState() *State {
 
 func (s *State) getTime() time.Time { return s.Caller.GetTimeFloor().AsTime() }
 
-// FindRecord returns the record with the key of item that ends last.
+// FindRecord returns the record with the key of item that ends last. A deny rule has only the actions that its sets lack.
 func (s *State) FindRecord(item Item) (_ Record, exists bool) {
 	records := s.recordsByKey[item.GetKey()]
 	if len(records) == 0 {
 		return Record{}, false
 	}
-	return findLastEnding(records), true
+	record := findLastEnding(records)
+	if rule, isRule := record.Spec.(*pb.PutDenyRuleRequest); isRule {
+		rule = proto.CloneOf(rule)
+		rule.Actions, record.Spec = omitValues(rule.Actions, newPlanner(s, nil, Options{}).listSetActions(rule.ActionSets)), rule
+	}
+	return record, true
 }
 
 // stateReader fills a State from concurrent lists.
