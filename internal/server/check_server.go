@@ -30,6 +30,10 @@ const (
 	// drainTimeout is how long calls in progress may take once a server is stopping.
 	drainTimeout = time.Second
 	maxLoopCount = 16
+	// replicaDescriptorCount is kept for Pebble's open files, peers and their handshakes. A replica that cannot open a file halts.
+	replicaDescriptorCount = 4096
+	// checkProcessDescriptorCount is kept for a check process's loops and confirmation channels.
+	checkProcessDescriptorCount = 512
 )
 
 var errShuttingDown = apierror.New(apierror.ShuttingDown, "the replica is shutting down; use another replica")
@@ -59,14 +63,14 @@ func GetLoopCount(coreCount int) int { return min(coreCount, maxLoopCount) }
 
 // NewCheckServer returns a CheckServer for backend that is ready to ServeDirectStreams.
 func NewCheckServer(backend CheckBackend, options Options) (*CheckServer, error) {
-	s, err := newCheckServerWithoutBackend(options)
+	s, err := newCheckServerWithoutBackend(options, 1, checkProcessDescriptorCount)
 	if err == nil {
 		s.setBackend(backend)
 	}
 	return s, err
 }
 
-func newCheckServerWithoutBackend(options Options) (s *CheckServer, err error) {
+func newCheckServerWithoutBackend(options Options, listenerCount, reservedDescriptorCount uint64) (s *CheckServer, err error) {
 	coreCount := cmp.Or(options.CoreCount, runtime.GOMAXPROCS(0))
 	memoryBytes := admission.GetDefaultMemoryBytes(coreCount)
 	memoryConnectionLimit := authn.GetMemoryConnectionLimit(0)
@@ -83,7 +87,7 @@ func newCheckServerWithoutBackend(options Options) (s *CheckServer, err error) {
 			return nil, err
 		}
 	}
-	if s.connectionLimit, err = authn.GetConnectionLimit(); err != nil {
+	if s.connectionLimit, err = authn.GetConnectionLimit(listenerCount, reservedDescriptorCount); err != nil {
 		return nil, fmt.Errorf("read RLIMIT_NOFILE: %w", err)
 	} else if s.connectionLimit < memoryConnectionLimit {
 		s.logger.Info("RLIMIT_NOFILE lowers the limit on connections", "connections_per_port", s.connectionLimit)

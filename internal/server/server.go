@@ -91,7 +91,7 @@ func NewForReplica(replica service.Replica, options Options) (*Server, error) {
 
 // NewWithFactory is New for a backend that needs the server's admission control, metrics and logger.
 func NewWithFactory(options Options, newBackend func(service.Options) Backend) (*Server, error) {
-	checkServer, err := newCheckServerWithoutBackend(options)
+	checkServer, err := newCheckServerWithoutBackend(options, 2, replicaDescriptorCount)
 	if err != nil {
 		return nil, err
 	}

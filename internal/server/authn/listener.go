@@ -22,8 +22,6 @@ const (
 	// A listener admits one connection per memoryPerConnection of the machine, but at least minMemoryConnections.
 	memoryPerConnection  = 256 << 10
 	minMemoryConnections = 20_000
-	// reservedDescriptorCount is kept for Pebble's open files, peers and their handshakes.
-	reservedDescriptorCount = 4096
 	// maxAnonymousConnections applies to each listener, and includes handshakes in progress.
 	maxAnonymousConnections = 2048
 	// freeConnectionMultiple is how many times the free connections one subject may hold.

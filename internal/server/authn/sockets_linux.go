@@ -7,11 +7,11 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// GetConnectionLimit returns the limit of each of the two listeners. A replica that cannot open a file halts.
-func GetConnectionLimit() (int, error) {
+// GetConnectionLimit returns the limit of each of listenerCount listeners, in a process that needs reservedCount other descriptors.
+func GetConnectionLimit(listenerCount, reservedCount uint64) (int, error) {
 	var descriptors unix.Rlimit
 	err := unix.Getrlimit(unix.RLIMIT_NOFILE, &descriptors)
-	return int(min(MaxConnections, (descriptors.Cur-min(reservedDescriptorCount, descriptors.Cur*3/4))/2)), err
+	return int(min(MaxConnections, (descriptors.Cur-min(reservedCount, descriptors.Cur*3/4))/listenerCount)), err
 }
 
 // isDisconnected reports whether either side has closed socket, even if it has unread input.
