@@ -25,7 +25,7 @@ func (l *loop) lendToFirstThread() {
 	isSweepDue, returned := false, make(chan struct{})
 	sweep := time.AfterFunc(sweepInterval, func() { l.postTask(task{run: func() { isSweepDue = true }}) })
 	defer sweep.Stop()
-	l.borrower.WatchDescriptor(l.poller.getDescriptor(), func(hasEnded bool) bool {
+	l.borrower.watchDescriptor(l.poller.getDescriptor(), (*poller).suspendDescriptor, func(hasEnded bool) bool {
 		l.pollSockets(0)
 		for deadline := l.borrower.loops[0].now + maxLentPassDuration; l.now < deadline && !l.scheduler.isIdle(); {
 			l.runTurns()

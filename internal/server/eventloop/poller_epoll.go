@@ -55,7 +55,21 @@ func (p *poller) getDescriptor() int { return p.descriptor }
 
 // watchDescriptor is level-triggered, because one poll of a lent loop can leave events.
 func (p *poller) watchDescriptor(descriptor int) error {
-	return p.addDescriptor(descriptor, unix.EPOLLIN|unix.EPOLLRDHUP)
+	const events = unix.EPOLLIN | unix.EPOLLRDHUP
+	if p.modifyDescriptor(descriptor, events) == nil {
+		return nil // It was suspended.
+	}
+	return p.addDescriptor(descriptor, events)
+}
+
+// suspendDescriptor ends the events of another poller's descriptor, and keeps its registration. To add
+// that again, the kernel would search all sockets of that poller for a cycle, under a global lock.
+func (p *poller) suspendDescriptor(descriptor int) {
+	_ = p.modifyDescriptor(descriptor, 0) // It fails only for a descriptor that was not added.
+}
+
+func (p *poller) modifyDescriptor(descriptor int, events uint32) error {
+	return unix.EpollCtl(p.descriptor, unix.EPOLL_CTL_MOD, descriptor, &unix.EpollEvent{Events: events, Fd: int32(descriptor)})
 }
 
 func (p *poller) addDescriptor(descriptor int, events uint32) error {

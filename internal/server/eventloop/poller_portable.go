@@ -41,6 +41,8 @@ func (*poller) watchDescriptor(int) error { return errors.ErrUnsupported }
 // removeDescriptor does nothing: no descriptor is used twice, so a late event only wakes the loop.
 func (*poller) removeDescriptor(int) {}
 
+func (*poller) suspendDescriptor(int) {}
+
 func (p *poller) wakeUp() { p.postEvents(-1, inputEvent) }
 
 func (p *poller) postEvents(descriptor int, events uint32) {

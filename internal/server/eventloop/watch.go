@@ -4,6 +4,11 @@ package eventloop
 // onEvent must be short. Once it returns false, or if the descriptor cannot be watched,
 // the loop calls onEnd, which may close the descriptor. Only the poller of Linux can watch one.
 func (g *Group) WatchDescriptor(descriptor int, onEvent func(hasEnded bool) (isOpen bool), onEnd func()) {
+	g.watchDescriptor(descriptor, (*poller).removeDescriptor, onEvent, onEnd)
+}
+
+// watchDescriptor is WatchDescriptor with the function that ends the poller's events.
+func (g *Group) watchDescriptor(descriptor int, stopEvents func(*poller, int), onEvent func(hasEnded bool) bool, onEnd func()) {
 	l := g.loops[0]
 	l.postTask(task{run: func() {
 		if l.isStopping || l.poller.watchDescriptor(descriptor) != nil {
@@ -12,7 +17,7 @@ func (g *Group) WatchDescriptor(descriptor int, onEvent func(hasEnded bool) (isO
 		}
 		l.watchers[int32(descriptor)] = func(events uint32) {
 			if !onEvent(events&(inputEndEvent|closeEvents) != 0) {
-				l.poller.removeDescriptor(descriptor)
+				stopEvents(l.poller, descriptor)
 				delete(l.watchers, int32(descriptor))
 				onEnd()
 			}
