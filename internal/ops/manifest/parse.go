@@ -235,7 +235,7 @@ func (p *parser) parseText(name string, node *yaml.Node) string {
 		p.errors.addError(node.Line, `%s: %s is read as a YAML tag; quote a value that starts with "!"`, name, model.Quote(node.Tag))
 	case !isAbsent(node) && node.Value != "":
 		return node.Value
-	case name != "description" && name != "reason":
+	case !MayBeEmpty(name):
 		p.errors.addError(node.Line, "%s has no value; set one, or remove the key", name)
 	}
 	return ""
@@ -308,8 +308,8 @@ func (p *parser) setFields(message protoreflect.Message, members map[string]*yam
 		for _, element := range p.parseList(node) {
 			list.Append(p.parseValue(field, list.NewElement(), element))
 		}
-		if list.Len() == 0 && name == "scopes" {
-			p.errors.addError(node.Line, "scopes is empty; a role without that key applies to all resources")
+		if err := ValidateLength(field, list.Len()); err != nil {
+			p.errors.addError(node.Line, "%s %w", name, err)
 		}
 	}
 }
@@ -334,6 +334,17 @@ func (p *parser) parseValue(field protoreflect.FieldDescriptor, zero protoreflec
 		return zero
 	}
 	return value
+}
+
+// MayBeEmpty is true for the fields whose omission changes no access.
+func MayBeEmpty(name string) bool { return name == "description" || name == "reason" }
+
+// ValidateLength refuses an empty list that would give more access than any other.
+func ValidateLength(field protoreflect.FieldDescriptor, length int) error {
+	if length == 0 && field.Name() == "scopes" {
+		return errors.New("is empty; a role without that key applies to all resources")
+	}
+	return nil
 }
 
 // ParseValue converts the text of one value of a field for which IsObject is false.

@@ -274,13 +274,12 @@ func (r *stateReader) readGrants(ctx context.Context, request *pb.ListGrantsRequ
 	request.PageSize = pageSize
 	return visitAll(r, r.client.ListAllGrants(ctx, request), func(grant *pb.Grant) {
 		if grantID == "" || grant.GrantId == grantID {
-			r.state.addRecord(NewGrantRecord(grant))
+			r.state.addRecord(newGrantRecord(grant))
 		}
 	})
 }
 
-// NewGrantRecord returns the declaration of a root grant.
-func NewGrantRecord(g *pb.Grant) Record {
+func newGrantRecord(g *pb.Grant) Record {
 	return Record{ID: g.GrantId, Item: Item{Kind: Grant, Spec: &pb.GrantRequest{
 		Subject: g.Subject, Group: g.Group, Resource: g.Resource, Actions: g.Actions, ActionSets: g.ActionSets, Condition: g.Condition,
 		DelegationDepth: g.DelegationDepth, NotBefore: g.NotBefore, ExpiresAt: g.ExpiresAt, Reason: g.Reason,
