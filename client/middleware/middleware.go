@@ -59,10 +59,8 @@ func JoinResource(prefix string, names ...string) string {
 // ctx bounds the check, and parent the session.
 func startSession(ctx, parent context.Context, checker Checker, query client.Query, mappingError error,
 ) (context.Context, context.CancelFunc, *client.Error) {
-	if errors.Is(mappingError, ErrUnauthenticated) {
-		return nil, nil, newRefusal(codes.Unauthenticated, client.ReasonUnauthenticated)
-	} else if mappingError != nil {
-		return nil, nil, newRefusal(codes.PermissionDenied, client.ReasonInvalidArgument)
+	if refusal := convertMappingError(mappingError); refusal != nil {
+		return nil, nil, refusal
 	}
 	sentAt := time.Now()
 	decision, refusal := authorizeQuery(ctx, checker, query)
@@ -75,6 +73,17 @@ func startSession(ctx, parent context.Context, checker Checker, query client.Que
 		return nil, nil, refusal
 	}
 	return context.WithValue(session, decisionKey{}, decision), cancel, nil
+}
+
+func convertMappingError(err error) *client.Error {
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, ErrUnauthenticated):
+		return newRefusal(codes.Unauthenticated, client.ReasonUnauthenticated)
+	default:
+		return newRefusal(codes.PermissionDenied, client.ReasonInvalidArgument)
+	}
 }
 
 func authorizeQuery(ctx context.Context, checker Checker, query client.Query) (client.Decision, *client.Error) {

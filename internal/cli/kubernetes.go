@@ -33,6 +33,7 @@ func newKubernetesConfigCommand() *cobra.Command {
 	flags.StringVar(&configuration.CertFile, "cert-file", "", "PEM `file` with the certificate of a subject that has the checker role")
 	flags.StringVar(&configuration.KeyFile, "key-file", "", "PEM `file` with that certificate's private key")
 	flags.StringVar(&outputDirectory, "output-directory", "", "the `directory` to write into")
+	flags.BoolVar(&configuration.IsReportOnly, "report-only", false, "only log what grantd would answer; it then allows nothing")
 	requireFlags(command, "cluster", "url", "ca-file", "cert-file", "key-file", "output-directory")
 	return command
 }

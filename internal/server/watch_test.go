@@ -18,6 +18,7 @@ import (
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/protocol"
 	"polaris.example/grantd/internal/server/decisionlog"
 	"polaris.example/grantd/internal/state"
 	"polaris.example/grantd/internal/state/kv"
@@ -191,7 +192,12 @@ func TestWatchEndsWithoutFurtherEvents(t *testing.T) {
 func TestDecisionLogReceivesChecks(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "decisions.jsonl")
 	decisions := requireValue(decisionlog.Open(path, slog.New(slog.DiscardHandler)))
-	connection := startFixture(t, func(s *Server) { s.API.Checks.DecisionLog = decisions }).newClient("gateway")
+	connection := startFixture(t, func(s *Server) {
+		s.API.Checks.DecisionLog = decisions
+		s.API.Checks.RecordChecks(
+			&protocol.CheckBatch{IsReportOnly: true, Checks: []protocol.Check{{Decision: model.Decision{Reason: pb.Reason_ALLOWED}}}},
+		)
+	}).newClient("gateway")
 	requireValue(connection.Check(t.Context(), newCheckRequest("allowed/a")))
 	stream := requireValue(connection.CheckStream(t.Context()))
 	if err := stream.Send(&pb.CheckStreamRequest{FirstId: 1, Checks: []*pb.CheckRequest{newCheckRequest("failing/b")}}); err != nil {
@@ -204,6 +210,7 @@ func TestDecisionLogReceivesChecks(t *testing.T) {
 	for _, expected := range []string{
 		`"caller":"gateway","subject":"user:a","action":"read","resource":"allowed/a","reason":"ALLOWED"`,
 		`"failing/b","reason":"NO_QUORUM"`,
+		`"reason":"REPORT_ONLY_ALLOWED"`,
 	} {
 		if content := string(requireValue(os.ReadFile(path))); !strings.Contains(content, expected) {
 			t.Errorf("the log is %s, expected it to contain %s", content, expected)

@@ -72,6 +72,16 @@ func (s *apiServer) requireFailure(commandLine string, expectedTexts ...string) 
 	}
 }
 
+func TestReportOnlyWebhookLeavesEveryDecisionToRBAC(t *testing.T) {
+	f := newSharedFixture(t)
+	f.grantAccess(configMapsResource+"/**", "get")
+	path := harness.RequireCommand(t, "kubernetes-config", "--report-only", "--cluster", "prod", "--output-directory", t.TempDir(),
+		"--ca-file", f.cluster.CAFile, "--cert-file", f.credentials.CertFile, "--key-file", f.credentials.KeyFile, "--url", f.node.HTTPURL)
+	s := startAPIServer(t, f.user, strings.TrimSpace(path))
+	s.requireFailure(getSettings, "(Forbidden)", "report-only, not enforced: grantd: ALLOWED")
+	s.requireSuccess(userToken, "get --raw /version")
+}
+
 func TestKubernetesAPIServer(t *testing.T) {
 	f := newFixture(t, harness.StartCluster(t, devcluster.Options{RoundTrips: devcluster.DefaultRoundTrips}))
 	backup := f.cluster.Nodes[1]

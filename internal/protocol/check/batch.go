@@ -48,6 +48,8 @@ type Batch struct {
 	Yield func() (shouldContinue bool)
 	// HasExceededBudget is set before the first attempt with Yield, and stays set.
 	HasExceededBudget bool
+	// IsReportOnly marks, for the decision log, checks whose answers nobody enforces.
+	IsReportOnly bool
 	// WaitDeadline ends the waits of the batch. Its first wait sets it.
 	WaitDeadline time.Time
 	// Wait is what the undecided checks wait for.

@@ -8,6 +8,8 @@
 //   - a decided allow;
 //   - a decided denial, or a request that names no valid check;
 //   - "cannot decide", in the form that the protocol neither caches nor admits.
+//
+// In report-only mode, no outcome changes a request, and none has the form of an allow.
 package adapter
 
 import (
@@ -35,8 +37,23 @@ const byteOrderMark = "\xef\xbb\xbf"
 func DecideChecks(ctx context.Context, api *server.Server, checks []protocol.Check) *apierror.Error {
 	admitted := admission.FindRequest(ctx)
 	defer admitted.EndStep()
-	return api.API.Checks.DecideChecks(ctx, admitted, &protocol.CheckBatch{Caller: authn.GetCaller(ctx), Checks: checks}, false)
+	batch := &protocol.CheckBatch{Caller: authn.GetCaller(ctx), Checks: checks, IsReportOnly: IsReportOnly(ctx)}
+	return api.API.Checks.DecideChecks(ctx, admitted, batch, false)
 }
+
+// ReportOnlyPath precedes the paths of the adapters whose answers change no request. They have paths of their own,
+// because a proxy that passes on its client's query would let that client add a setting.
+const ReportOnlyPath = "/v1/report-only"
+
+type reportOnlyKey struct{}
+
+// WithReportOnly marks the checks of ctx as unenforced in the decision log.
+func WithReportOnly(ctx context.Context) context.Context {
+	return context.WithValue(ctx, reportOnlyKey{}, true)
+}
+
+// IsReportOnly reports whether ctx derives from WithReportOnly.
+func IsReportOnly(ctx context.Context) bool { return ctx.Value(reportOnlyKey{}) != nil }
 
 // DecideQuery validates and decides query for the caller in ctx.
 func DecideQuery(ctx context.Context, api *server.Server, query model.Query) (protocol.Check, *apierror.Error) {

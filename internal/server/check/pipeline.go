@@ -268,6 +268,12 @@ func (p *Pipeline) RecordChecks(batch *protocol.CheckBatch) {
 			decision.Reason, decision.GrantID = pb.Reason_name[int32(check.Decision.Reason)], check.Decision.GrantID
 			decision.Index, decision.Interval = check.Index, check.Interval
 		}
+		if batch.IsReportOnly {
+			decision.Reason = ReportOnlyPrefix + decision.Reason
+		}
 		return decision
 	})
 }
+
+// ReportOnlyPrefix precedes the reason of an answer that nobody enforces, so that no search for "ALLOWED" as a whole value finds it.
+const ReportOnlyPrefix = "REPORT_ONLY_"

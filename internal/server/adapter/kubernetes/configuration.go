@@ -21,7 +21,8 @@ kind: AuthorizationConfiguration
 authorizers:
   - type: Node
     name: node
-  - type: RBAC
+`
+	rbacAuthorizer = `  - type: RBAC
     name: rbac
 `
 	authorizerFormat = `  - type: Webhook
@@ -67,6 +68,8 @@ type Configuration struct {
 	URLs []string
 	// CAFile verifies the replicas. CertFile and KeyFile identify a subject with the checker role.
 	CAFile, CertFile, KeyFile string
+	// IsReportOnly makes the webhook allow nothing. It then precedes RBAC, so that it also sees the requests that RBAC allows.
+	IsReportOnly bool
 }
 
 // WriteFiles writes the authorization configuration and one kubeconfig for each URL
@@ -85,11 +88,16 @@ func (c Configuration) WriteFiles(outputDirectory string) (string, error) {
 	if err := os.MkdirAll(outputDirectory, 0o755); err != nil {
 		return "", err
 	}
-	configuration := []byte(configurationHeader)
+	configuration, namePrefix, webhookPath, lastAuthorizer := []byte(configurationHeader+rbacAuthorizer), "grantd-", pathPrefix, ""
+	if c.IsReportOnly {
+		configuration, namePrefix, webhookPath, lastAuthorizer = []byte(
+			configurationHeader,
+		), "grantd-report-only-", reportOnlyPathPrefix, rbacAuthorizer
+	}
 	for index, baseURL := range c.URLs {
-		name := fmt.Sprint("grantd-", index+1)
+		name := fmt.Sprint(namePrefix, index+1)
 		kubeconfigPath := filepath.Join(outputDirectory, name+".kubeconfig")
-		webhookURL := strings.TrimSuffix(baseURL, "/") + pathPrefix + c.Cluster
+		webhookURL := strings.TrimSuffix(baseURL, "/") + webhookPath + c.Cluster
 		kubeconfig := fmt.Appendf(nil, kubeconfigFormat, webhookURL, pki.ServerName, c.CAFile, c.CertFile, c.KeyFile)
 		if err := os.WriteFile(kubeconfigPath, kubeconfig, 0o644); err != nil {
 			return "", err
@@ -97,7 +105,7 @@ func (c Configuration) WriteFiles(outputDirectory string) (string, error) {
 		configuration = fmt.Appendf(configuration, authorizerFormat, name, kubeconfigPath)
 	}
 	configurationPath := filepath.Join(outputDirectory, configurationFileName)
-	return configurationPath, os.WriteFile(configurationPath, configuration, 0o644)
+	return configurationPath, os.WriteFile(configurationPath, append(configuration, lastAuthorizer...), 0o644)
 }
 
 func (c Configuration) validateFields() error {
@@ -106,6 +114,9 @@ func (c Configuration) validateFields() error {
 	}
 	if len(c.URLs) == 0 {
 		return errors.New("at least one URL is required")
+	}
+	if c.IsReportOnly && len(c.URLs) > 1 {
+		return fmt.Errorf("report-only mode takes one URL, got %d; each would receive every request", len(c.URLs))
 	}
 	for _, baseURL := range c.URLs {
 		parsed, err := url.Parse(baseURL)

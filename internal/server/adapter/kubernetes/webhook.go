@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"path"
 	"regexp"
 	"strings"
 
@@ -25,8 +26,9 @@ import (
 
 const (
 	// pathPrefix precedes the cluster's name. The API server drops the query of a webhook's URL.
-	pathPrefix   = "/v1/kubernetes/"
-	resourceRoot = "kubernetes/"
+	pathPrefix           = "/v1/kubernetes/"
+	reportOnlyPathPrefix = adapter.ReportOnlyPath + "/kubernetes/"
+	resourceRoot         = "kubernetes/"
 )
 
 var (
@@ -81,10 +83,17 @@ type handler struct{ api *server.Server }
 // Register adds the webhook to api.
 func Register(api *server.Server) {
 	api.HTTP.HandleHTTP(http.MethodPost, pathPrefix+httpapi.AnySegment, handler{api}.serveReview)
+	api.HTTP.HandleHTTP(
+		http.MethodPost,
+		reportOnlyPathPrefix+httpapi.AnySegment,
+		func(writer http.ResponseWriter, request *http.Request) error {
+			return handler{api}.serveReview(writer, request.WithContext(adapter.WithReportOnly(request.Context())))
+		},
+	)
 }
 
 func (h handler) serveReview(writer http.ResponseWriter, request *http.Request) error {
-	cluster := strings.TrimPrefix(request.URL.Path, pathPrefix)
+	_, cluster := path.Split(request.URL.Path)
 	if err := validateClusterName(cluster); err != nil {
 		return err
 	}
@@ -123,6 +132,9 @@ func (h handler) serveReview(writer http.ResponseWriter, request *http.Request) 
 		return err
 	default:
 		response.Status = reviewStatus{Allowed: check.Decision.Reason == pb.Reason_ALLOWED, Reason: formatReason(&check)}
+	}
+	if adapter.IsReportOnly(request.Context()) {
+		response.Status = reviewStatus{Reason: "report-only, not enforced: " + response.Status.Reason}
 	}
 	return httpapi.WriteJSON(writer, response)
 }

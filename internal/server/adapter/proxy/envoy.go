@@ -58,6 +58,9 @@ func (s *envoyService) answerCheck(ctx context.Context, encodedRequest []byte) (
 			codes.InvalidArgument, parseError.Error(),
 		), nil
 	}
+	if request.mode != "" {
+		return s.answerReport(ctx, request)
+	}
 	result, err := decideRequest(ctx, s.api, request)
 	if err != nil {
 		return nil, err
@@ -65,10 +68,10 @@ func (s *envoyService) answerCheck(ctx context.Context, encodedRequest []byte) (
 	return newResponse(result), nil
 }
 
-// DecodeCheck leaves a request that names no valid check to answerCheck.
+// DecodeCheck leaves a request that names no valid check, or that is report-only, to answerCheck.
 func (*envoyService) DecodeCheck(data []byte, checks []protocol.Check) ([]protocol.Check, *apierror.Error) {
 	request, parseError := parseUnambiguousRequest(data)
-	if parseError != nil {
+	if parseError != nil || request.mode != "" {
 		return checks, errNoCheck
 	}
 	query, refusal, err := mapRequest(request)

@@ -52,6 +52,7 @@ func parsePlainCheckRequest(message plainMessage) proxiedRequest {
 	}
 	result.resourcePrefix, _ = attributes.findMapValue(fieldExtensions, resourcePrefixSetting)
 	result.subjectPrefix, _ = attributes.findMapValue(fieldExtensions, subjectPrefixSetting)
+	result.mode, _ = attributes.findMapValue(fieldExtensions, modeSetting)
 	contextHeaders, _ := attributes.findMapValue(fieldExtensions, contextHeadersSetting)
 	result.checkContext, result.contextError = mapContext(contextHeaders, func(header string) []string {
 		return getHeaderValues(request, strings.ToLower(header))

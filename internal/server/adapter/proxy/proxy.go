@@ -45,6 +45,8 @@ type proxiedRequest struct {
 	checkContext model.Context
 	// contextError is a fault of the setting context_headers.
 	contextError *apierror.Error
+	// mode is the value of modeSetting.
+	mode string
 }
 
 // verdict is the answer for a proxied request. Only http.StatusOK lets it pass.
@@ -56,6 +58,7 @@ type verdict struct {
 // Register adds the forward-auth route and the ext_authz service to api.
 func Register(api *server.Server) {
 	api.HTTP.HandleSubrequests(forwardAuthPath, forwardAuthHandler{api})
+	api.HTTP.HandleHTTP(http.MethodGet, adapter.ReportOnlyPath+"/forward-auth", forwardAuthHandler{api}.serveReport)
 	registerEnvoyService(api)
 }
 
