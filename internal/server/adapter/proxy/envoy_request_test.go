@@ -68,6 +68,7 @@ func readWithLibrary(data []byte) (proxiedRequest, error) {
 		rawTarget,
 		checkContext,
 		contextError,
+		settings[modeSetting],
 	}, nil
 }
 
