@@ -56,21 +56,21 @@ func (t *Tracker) findUpperBound(estimate *Estimate) upperBound {
 	if !hasQuorum || result.latest.Add(minNarrowing) >= estimate.hull.Latest {
 		return upperBound{}
 	}
-	result.reportedLatest = t.findReportedLatest(estimate)
+	result.reportedLatest = estimate.findReportedLatest(t.remotes)
 	return result
 }
 
-// findReportedLatest returns the highest upper bound among the evidence that estimate counts, each with the age that its
+// findReportedLatest returns the highest upper bound among the evidence that e counts, each with the age that its
 // latest reply gives it. That reply is as reliable as one with a new observation, whatever delayed an earlier reply.
-func (t *Tracker) findReportedLatest(estimate *Estimate) model.Time {
-	latest := estimate.localLatest
-	for index := range t.remotes {
-		switch origin := &t.remotes[index]; {
-		case !origin.isVoter || origin.round < estimate.round:
+func (e *Estimate) findReportedLatest(remotes []source) model.Time {
+	latest := e.localLatest
+	for index := range remotes {
+		switch origin := &remotes[index]; {
+		case !origin.isVoter || origin.round < e.round:
 		case origin.hasStep:
-			return estimate.hull.Latest
+			return e.hull.Latest
 		default:
-			counted := origin.latest.advanceTo(estimate.reading)
+			counted := origin.latest.advanceTo(e.reading)
 			latest = max(latest, counted.getInterval().Latest.Add(-origin.inheritedAge))
 		}
 	}
