@@ -89,3 +89,5 @@ of CPU time, and so did the linter, the simulator and `build_tests`. Now one com
 | **Install the programs of `test_integration` in the first phase** | Moves 39 s out of the serial steps. |
 | **Run the unit tests with and without the race detector together** | The step without it took 141 s for about 760 s of CPU time. |
 | A slot for every three cores, which gives `test_integration` ten instead of eight | Not done, because it reduces the margin for a host that withholds CPU time. By estimate it would save two minutes. With a slot for every two cores of an overloaded machine, no test failed in one run of five packages and most of `test/faults`. |
+
+With a warm build cache, `go test -count=1 ./...` took 484 s on two cores, for 741 s of CPU time, while the machine's other cores and its disk were busy (one run). The simulator's package took 122 s of that.
