@@ -386,6 +386,8 @@ type Entitlement struct {
 	MaxSignInAge *durationpb.Duration `protobuf:"bytes,28,opt,name=max_sign_in_age,json=maxSignInAge,proto3" json:"max_sign_in_age,omitempty"`
 	// A regular expression in RE2 syntax, such as "INC-[0-9]+". The justification of a request must contain a match.
 	TicketPattern string `protobuf:"bytes,29,opt,name=ticket_pattern,json=ticketPattern,proto3" json:"ticket_pattern,omitempty"`
+	// The subjects to which a requester may delegate its granted access. A final "*" matches any text. They cannot delegate it further.
+	Delegates     []string `protobuf:"bytes,35,rep,name=delegates,proto3" json:"delegates,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -572,6 +574,13 @@ func (x *Entitlement) GetTicketPattern() string {
 		return x.TicketPattern
 	}
 	return ""
+}
+
+func (x *Entitlement) GetDelegates() []string {
+	if x != nil {
+		return x.Delegates
+	}
+	return nil
 }
 
 // EntitlementAuthor is the issuer on whose authority an entitlement grants.
@@ -1810,7 +1819,9 @@ type WhoAmIResponse struct {
 	CertificateSerial   string                 `protobuf:"bytes,4,opt,name=certificate_serial,json=certificateSerial,proto3" json:"certificate_serial,omitempty"`
 	CredentialExpiresAt *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=credential_expires_at,json=credentialExpiresAt,proto3" json:"credential_expires_at,omitempty"`
 	// A lower bound of the cluster's time.
-	TimeFloor     *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=time_floor,json=timeFloor,proto3" json:"time_floor,omitempty"`
+	TimeFloor *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=time_floor,json=timeFloor,proto3" json:"time_floor,omitempty"`
+	// Those of roles that apply only within scopes, each with the scopes of the subject and its groups.
+	ScopedRoles   []*RoleBinding `protobuf:"bytes,7,rep,name=scoped_roles,json=scopedRoles,proto3" json:"scoped_roles,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1887,11 +1898,18 @@ func (x *WhoAmIResponse) GetTimeFloor() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *WhoAmIResponse) GetScopedRoles() []*RoleBinding {
+	if x != nil {
+		return x.ScopedRoles
+	}
+	return nil
+}
+
 var File_grantd_v1_elevation_proto protoreflect.FileDescriptor
 
 const file_grantd_v1_elevation_proto_rawDesc = "" +
 	"\n" +
-	"\x19grantd/v1/elevation.proto\x12\tgrantd.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"e\n" +
+	"\x19grantd/v1/elevation.proto\x12\tgrantd.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15grantd/v1/model.proto\"e\n" +
 	"\n" +
 	"Principals\x12\x1a\n" +
 	"\bsubjects\x18\x01 \x03(\tR\bsubjects\x12\x16\n" +
@@ -1901,7 +1919,7 @@ const file_grantd_v1_elevation_proto_rawDesc = "" +
 	"\bresource\x18\x01 \x01(\tR\bresource\x12\x18\n" +
 	"\aactions\x18\x02 \x03(\tR\aactions\x12#\n" +
 	"\rhas_wildcards\x18\x03 \x01(\bR\fhasWildcards\x12\x19\n" +
-	"\bgrant_id\x18\x04 \x01(\tR\agrantId\"\xb5\a\n" +
+	"\bgrant_id\x18\x04 \x01(\tR\agrantId\"\xd3\a\n" +
 	"\vEntitlement\x12%\n" +
 	"\x0eentitlement_id\x18\x01 \x01(\tR\rentitlementId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12 \n" +
@@ -1929,7 +1947,8 @@ const file_grantd_v1_elevation_proto_rawDesc = "" +
 	"\x11narrowed_revision\x18\x1a \x01(\x04R\x10narrowedRevision\x124\n" +
 	"\x06author\x18\x1b \x01(\v2\x1c.grantd.v1.EntitlementAuthorR\x06author\x12@\n" +
 	"\x0fmax_sign_in_age\x18\x1c \x01(\v2\x19.google.protobuf.DurationR\fmaxSignInAge\x12%\n" +
-	"\x0eticket_pattern\x18\x1d \x01(\tR\rticketPattern\"\xea\x01\n" +
+	"\x0eticket_pattern\x18\x1d \x01(\tR\rticketPattern\x12\x1c\n" +
+	"\tdelegates\x18# \x03(\tR\tdelegates\"\xea\x01\n" +
 	"\x11EntitlementAuthor\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12N\n" +
 	"\x15credential_expires_at\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x13credentialExpiresAt\x12-\n" +
@@ -2064,7 +2083,7 @@ const file_grantd_v1_elevation_proto_rawDesc = "" +
 	"\x14ListRequestsResponse\x124\n" +
 	"\brequests\x18\x01 \x03(\v2\x18.grantd.v1.AccessRequestR\brequests\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\x0f\n" +
-	"\rWhoAmIRequest\"\x92\x02\n" +
+	"\rWhoAmIRequest\"\xcd\x02\n" +
 	"\x0eWhoAmIResponse\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x16\n" +
 	"\x06groups\x18\x02 \x03(\tR\x06groups\x12\x14\n" +
@@ -2072,7 +2091,8 @@ const file_grantd_v1_elevation_proto_rawDesc = "" +
 	"\x12certificate_serial\x18\x04 \x01(\tR\x11certificateSerial\x12N\n" +
 	"\x15credential_expires_at\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x13credentialExpiresAt\x129\n" +
 	"\n" +
-	"time_floor\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\ttimeFloorB%Z#polaris.example/grantd/api/grantdv1b\x06proto3"
+	"time_floor\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\ttimeFloor\x129\n" +
+	"\fscoped_roles\x18\a \x03(\v2\x16.grantd.v1.RoleBindingR\vscopedRolesB%Z#polaris.example/grantd/api/grantdv1b\x06proto3"
 
 var (
 	file_grantd_v1_elevation_proto_rawDescOnce sync.Once
@@ -2115,6 +2135,7 @@ var file_grantd_v1_elevation_proto_goTypes = []any{
 	nil,                                // 23: grantd.v1.ListEntitlementsResponse.RefusalsEntry
 	(*durationpb.Duration)(nil),        // 24: google.protobuf.Duration
 	(*timestamppb.Timestamp)(nil),      // 25: google.protobuf.Timestamp
+	(*RoleBinding)(nil),                // 26: grantd.v1.RoleBinding
 }
 var file_grantd_v1_elevation_proto_depIdxs = []int32{
 	3,  // 0: grantd.v1.Entitlement.requesters:type_name -> grantd.v1.Principals
@@ -2150,11 +2171,12 @@ var file_grantd_v1_elevation_proto_depIdxs = []int32{
 	7,  // 30: grantd.v1.ListRequestsResponse.requests:type_name -> grantd.v1.AccessRequest
 	25, // 31: grantd.v1.WhoAmIResponse.credential_expires_at:type_name -> google.protobuf.Timestamp
 	25, // 32: grantd.v1.WhoAmIResponse.time_floor:type_name -> google.protobuf.Timestamp
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	26, // 33: grantd.v1.WhoAmIResponse.scoped_roles:type_name -> grantd.v1.RoleBinding
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_grantd_v1_elevation_proto_init() }
@@ -2162,6 +2184,7 @@ func file_grantd_v1_elevation_proto_init() {
 	if File_grantd_v1_elevation_proto != nil {
 		return
 	}
+	file_grantd_v1_model_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

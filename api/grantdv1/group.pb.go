@@ -34,9 +34,11 @@ type Group struct {
 	Creator      string      `protobuf:"bytes,4,opt,name=creator,proto3" json:"creator,omitempty"`
 	CreatedIndex uint64      `protobuf:"varint,5,opt,name=created_index,json=createdIndex,proto3" json:"created_index,omitempty"`
 	// The log index that deleted the group, or 0.
-	DeletedIndex  uint64 `protobuf:"varint,6,opt,name=deleted_index,json=deletedIndex,proto3" json:"deleted_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DeletedIndex uint64 `protobuf:"varint,6,opt,name=deleted_index,json=deletedIndex,proto3" json:"deleted_index,omitempty"`
+	// The name had the name_prefix of a role when the group was created. Other tenants neither list the group nor grant to it.
+	BelongsToTenant bool `protobuf:"varint,15,opt,name=belongs_to_tenant,json=belongsToTenant,proto3" json:"belongs_to_tenant,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Group) Reset() {
@@ -109,6 +111,13 @@ func (x *Group) GetDeletedIndex() uint64 {
 		return x.DeletedIndex
 	}
 	return 0
+}
+
+func (x *Group) GetBelongsToTenant() bool {
+	if x != nil {
+		return x.BelongsToTenant
+	}
+	return false
 }
 
 // Membership puts a subject or a group into a group during [not_before, expires_at).
@@ -1350,8 +1359,10 @@ type ListActionSetsRequest struct {
 	PageToken string `protobuf:"bytes,2,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
 	// Also lists the deleted sets.
 	IncludeDeleted bool `protobuf:"varint,40,opt,name=include_deleted,json=includeDeleted,proto3" json:"include_deleted,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Selects one set. Without it, the list omits the sets of other tenants.
+	Name          string `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListActionSetsRequest) Reset() {
@@ -1403,6 +1414,13 @@ func (x *ListActionSetsRequest) GetIncludeDeleted() bool {
 		return x.IncludeDeleted
 	}
 	return false
+}
+
+func (x *ListActionSetsRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
 }
 
 type ListActionSetsResponse struct {
@@ -1523,14 +1541,15 @@ var File_grantd_v1_group_proto protoreflect.FileDescriptor
 
 const file_grantd_v1_group_proto_rawDesc = "" +
 	"\n" +
-	"\x15grantd/v1/group.proto\x12\tgrantd.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x19grantd/v1/elevation.proto\x1a\x15grantd/v1/model.proto\"\xd0\x01\n" +
+	"\x15grantd/v1/group.proto\x12\tgrantd.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x19grantd/v1/elevation.proto\x1a\x15grantd/v1/model.proto\"\xfc\x01\n" +
 	"\x05Group\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vdescription\x18\x02 \x01(\tR\vdescription\x12-\n" +
 	"\x06admins\x18\x03 \x01(\v2\x15.grantd.v1.PrincipalsR\x06admins\x12\x18\n" +
 	"\acreator\x18\x04 \x01(\tR\acreator\x12#\n" +
 	"\rcreated_index\x18\x05 \x01(\x04R\fcreatedIndex\x12#\n" +
-	"\rdeleted_index\x18\x06 \x01(\x04R\fdeletedIndex\"\x8a\x03\n" +
+	"\rdeleted_index\x18\x06 \x01(\x04R\fdeletedIndex\x12*\n" +
+	"\x11belongs_to_tenant\x18\x0f \x01(\bR\x0fbelongsToTenant\"\x8a\x03\n" +
 	"\n" +
 	"Membership\x12#\n" +
 	"\rmembership_id\x18\x01 \x01(\tR\fmembershipId\x12\x14\n" +
@@ -1642,12 +1661,13 @@ const file_grantd_v1_group_proto_rawDesc = "" +
 	"\x05owner\x18( \x01(\tR\x05owner\"z\n" +
 	"\x17ListMembershipsResponse\x127\n" +
 	"\vmemberships\x18\x01 \x03(\v2\x15.grantd.v1.MembershipR\vmemberships\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"|\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\x90\x01\n" +
 	"\x15ListActionSetsRequest\x12\x1b\n" +
 	"\tpage_size\x18\x01 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
 	"page_token\x18\x02 \x01(\tR\tpageToken\x12'\n" +
-	"\x0finclude_deleted\x18( \x01(\bR\x0eincludeDeleted\"w\n" +
+	"\x0finclude_deleted\x18( \x01(\bR\x0eincludeDeleted\x12\x12\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name\"w\n" +
 	"\x16ListActionSetsResponse\x125\n" +
 	"\vaction_sets\x18\x01 \x03(\v2\x14.grantd.v1.ActionSetR\n" +
 	"actionSets\x12&\n" +

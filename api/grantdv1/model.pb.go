@@ -310,20 +310,92 @@ func (x *ImportOptions) GetIncludeRevokedSubjects() bool {
 	return false
 }
 
+type RoleBinding struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One of subject and group is set.
+	Subject string `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`
+	Role    string `protobuf:"bytes,2,opt,name=role,proto3" json:"role,omitempty"`
+	Group   string `protobuf:"bytes,3,opt,name=group,proto3" json:"group,omitempty"`
+	// Empty if the role applies to all resources.
+	Scopes        []*RoleScope `protobuf:"bytes,4,rep,name=scopes,proto3" json:"scopes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RoleBinding) Reset() {
+	*x = RoleBinding{}
+	mi := &file_grantd_v1_model_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RoleBinding) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RoleBinding) ProtoMessage() {}
+
+func (x *RoleBinding) ProtoReflect() protoreflect.Message {
+	mi := &file_grantd_v1_model_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RoleBinding.ProtoReflect.Descriptor instead.
+func (*RoleBinding) Descriptor() ([]byte, []int) {
+	return file_grantd_v1_model_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *RoleBinding) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
+}
+
+func (x *RoleBinding) GetRole() string {
+	if x != nil {
+		return x.Role
+	}
+	return ""
+}
+
+func (x *RoleBinding) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
+}
+
+func (x *RoleBinding) GetScopes() []*RoleScope {
+	if x != nil {
+		return x.Scopes
+	}
+	return nil
+}
+
 // RoleScope is a part of the resources to which a role is bound.
 type RoleScope struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A resource pattern.
 	Resource string `protobuf:"bytes,1,opt,name=resource,proto3" json:"resource,omitempty"`
 	// For an issuer: how far ahead the end of a grant may be.
-	MaxTtl        *durationpb.Duration `protobuf:"bytes,2,opt,name=max_ttl,json=maxTtl,proto3" json:"max_ttl,omitempty"`
+	MaxTtl *durationpb.Duration `protobuf:"bytes,2,opt,name=max_ttl,json=maxTtl,proto3" json:"max_ttl,omitempty"`
+	// The stored groups and action sets whose names start with this text belong to the scope.
+	NamePrefix    string `protobuf:"bytes,3,opt,name=name_prefix,json=namePrefix,proto3" json:"name_prefix,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RoleScope) Reset() {
 	*x = RoleScope{}
-	mi := &file_grantd_v1_model_proto_msgTypes[2]
+	mi := &file_grantd_v1_model_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -335,7 +407,7 @@ func (x *RoleScope) String() string {
 func (*RoleScope) ProtoMessage() {}
 
 func (x *RoleScope) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_model_proto_msgTypes[2]
+	mi := &file_grantd_v1_model_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -348,7 +420,7 @@ func (x *RoleScope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoleScope.ProtoReflect.Descriptor instead.
 func (*RoleScope) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_model_proto_rawDescGZIP(), []int{2}
+	return file_grantd_v1_model_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RoleScope) GetResource() string {
@@ -365,6 +437,13 @@ func (x *RoleScope) GetMaxTtl() *durationpb.Duration {
 	return nil
 }
 
+func (x *RoleScope) GetNamePrefix() string {
+	if x != nil {
+		return x.NamePrefix
+	}
+	return ""
+}
+
 // Interval bounds true time: earliest <= true time <= latest.
 type Interval struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -376,7 +455,7 @@ type Interval struct {
 
 func (x *Interval) Reset() {
 	*x = Interval{}
-	mi := &file_grantd_v1_model_proto_msgTypes[3]
+	mi := &file_grantd_v1_model_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -388,7 +467,7 @@ func (x *Interval) String() string {
 func (*Interval) ProtoMessage() {}
 
 func (x *Interval) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_model_proto_msgTypes[3]
+	mi := &file_grantd_v1_model_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -401,7 +480,7 @@ func (x *Interval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Interval.ProtoReflect.Descriptor instead.
 func (*Interval) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_model_proto_rawDescGZIP(), []int{3}
+	return file_grantd_v1_model_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Interval) GetEarliest() *timestamppb.Timestamp {
@@ -436,7 +515,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_grantd_v1_model_proto_msgTypes[4]
+	mi := &file_grantd_v1_model_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -448,7 +527,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_model_proto_msgTypes[4]
+	mi := &file_grantd_v1_model_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -461,7 +540,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_model_proto_rawDescGZIP(), []int{4}
+	return file_grantd_v1_model_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Error) GetCode() string {
@@ -534,10 +613,17 @@ const file_grantd_v1_model_proto_rawDesc = "" +
 	"\x05owner\x18( \x01(\tR\x05owner\"\x8d\x01\n" +
 	"\rImportOptions\x12B\n" +
 	"\x0flast_expires_at\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\rlastExpiresAt\x128\n" +
-	"\x18include_revoked_subjects\x18\x02 \x01(\bR\x16includeRevokedSubjects\"[\n" +
+	"\x18include_revoked_subjects\x18\x02 \x01(\bR\x16includeRevokedSubjects\"\x7f\n" +
+	"\vRoleBinding\x12\x18\n" +
+	"\asubject\x18\x01 \x01(\tR\asubject\x12\x12\n" +
+	"\x04role\x18\x02 \x01(\tR\x04role\x12\x14\n" +
+	"\x05group\x18\x03 \x01(\tR\x05group\x12,\n" +
+	"\x06scopes\x18\x04 \x03(\v2\x14.grantd.v1.RoleScopeR\x06scopes\"|\n" +
 	"\tRoleScope\x12\x1a\n" +
 	"\bresource\x18\x01 \x01(\tR\bresource\x122\n" +
-	"\amax_ttl\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x06maxTtl\"v\n" +
+	"\amax_ttl\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x06maxTtl\x12\x1f\n" +
+	"\vname_prefix\x18\x03 \x01(\tR\n" +
+	"namePrefix\"v\n" +
 	"\bInterval\x126\n" +
 	"\bearliest\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\bearliest\x122\n" +
 	"\x06latest\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x06latest\"\xe2\x01\n" +
@@ -563,30 +649,32 @@ func file_grantd_v1_model_proto_rawDescGZIP() []byte {
 	return file_grantd_v1_model_proto_rawDescData
 }
 
-var file_grantd_v1_model_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_grantd_v1_model_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_grantd_v1_model_proto_goTypes = []any{
 	(*Grant)(nil),                 // 0: grantd.v1.Grant
 	(*ImportOptions)(nil),         // 1: grantd.v1.ImportOptions
-	(*RoleScope)(nil),             // 2: grantd.v1.RoleScope
-	(*Interval)(nil),              // 3: grantd.v1.Interval
-	(*Error)(nil),                 // 4: grantd.v1.Error
-	nil,                           // 5: grantd.v1.Error.MetadataEntry
-	(*timestamppb.Timestamp)(nil), // 6: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 7: google.protobuf.Duration
+	(*RoleBinding)(nil),           // 2: grantd.v1.RoleBinding
+	(*RoleScope)(nil),             // 3: grantd.v1.RoleScope
+	(*Interval)(nil),              // 4: grantd.v1.Interval
+	(*Error)(nil),                 // 5: grantd.v1.Error
+	nil,                           // 6: grantd.v1.Error.MetadataEntry
+	(*timestamppb.Timestamp)(nil), // 7: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 8: google.protobuf.Duration
 }
 var file_grantd_v1_model_proto_depIdxs = []int32{
-	6, // 0: grantd.v1.Grant.not_before:type_name -> google.protobuf.Timestamp
-	6, // 1: grantd.v1.Grant.expires_at:type_name -> google.protobuf.Timestamp
-	6, // 2: grantd.v1.ImportOptions.last_expires_at:type_name -> google.protobuf.Timestamp
-	7, // 3: grantd.v1.RoleScope.max_ttl:type_name -> google.protobuf.Duration
-	6, // 4: grantd.v1.Interval.earliest:type_name -> google.protobuf.Timestamp
-	6, // 5: grantd.v1.Interval.latest:type_name -> google.protobuf.Timestamp
-	5, // 6: grantd.v1.Error.metadata:type_name -> grantd.v1.Error.MetadataEntry
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	7, // 0: grantd.v1.Grant.not_before:type_name -> google.protobuf.Timestamp
+	7, // 1: grantd.v1.Grant.expires_at:type_name -> google.protobuf.Timestamp
+	7, // 2: grantd.v1.ImportOptions.last_expires_at:type_name -> google.protobuf.Timestamp
+	3, // 3: grantd.v1.RoleBinding.scopes:type_name -> grantd.v1.RoleScope
+	8, // 4: grantd.v1.RoleScope.max_ttl:type_name -> google.protobuf.Duration
+	7, // 5: grantd.v1.Interval.earliest:type_name -> google.protobuf.Timestamp
+	7, // 6: grantd.v1.Interval.latest:type_name -> google.protobuf.Timestamp
+	6, // 7: grantd.v1.Error.metadata:type_name -> grantd.v1.Error.MetadataEntry
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_grantd_v1_model_proto_init() }
@@ -600,7 +688,7 @@ func file_grantd_v1_model_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_grantd_v1_model_proto_rawDesc), len(file_grantd_v1_model_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

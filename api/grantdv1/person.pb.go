@@ -582,7 +582,7 @@ var File_grantd_v1_person_proto protoreflect.FileDescriptor
 
 const file_grantd_v1_person_proto_rawDesc = "" +
 	"\n" +
-	"\x16grantd/v1/person.proto\x12\tgrantd.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15grantd/v1/query.proto\"\xbe\x01\n" +
+	"\x16grantd/v1/person.proto\x12\tgrantd.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15grantd/v1/model.proto\"\xbe\x01\n" +
 	"\x06Person\x12\x1b\n" +
 	"\tperson_id\x18\x01 \x01(\tR\bpersonId\x12-\n" +
 	"\x12directory_subjects\x18\x02 \x03(\tR\x11directorySubjects\x12'\n" +
@@ -669,7 +669,7 @@ func file_grantd_v1_person_proto_init() {
 	if File_grantd_v1_person_proto != nil {
 		return
 	}
-	file_grantd_v1_query_proto_init()
+	file_grantd_v1_model_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

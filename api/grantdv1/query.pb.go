@@ -401,76 +401,6 @@ func (x *ListRolesRequest) GetPageToken() string {
 	return ""
 }
 
-type RoleBinding struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// One of subject and group is set.
-	Subject string `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`
-	Role    string `protobuf:"bytes,2,opt,name=role,proto3" json:"role,omitempty"`
-	Group   string `protobuf:"bytes,3,opt,name=group,proto3" json:"group,omitempty"`
-	// Set for the roles "issuer" and "agent".
-	Scopes        []*RoleScope `protobuf:"bytes,4,rep,name=scopes,proto3" json:"scopes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RoleBinding) Reset() {
-	*x = RoleBinding{}
-	mi := &file_grantd_v1_query_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RoleBinding) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RoleBinding) ProtoMessage() {}
-
-func (x *RoleBinding) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_query_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RoleBinding.ProtoReflect.Descriptor instead.
-func (*RoleBinding) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_query_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *RoleBinding) GetSubject() string {
-	if x != nil {
-		return x.Subject
-	}
-	return ""
-}
-
-func (x *RoleBinding) GetRole() string {
-	if x != nil {
-		return x.Role
-	}
-	return ""
-}
-
-func (x *RoleBinding) GetGroup() string {
-	if x != nil {
-		return x.Group
-	}
-	return ""
-}
-
-func (x *RoleBinding) GetScopes() []*RoleScope {
-	if x != nil {
-		return x.Scopes
-	}
-	return nil
-}
-
 type ListRolesResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Bindings []*RoleBinding         `protobuf:"bytes,1,rep,name=bindings,proto3" json:"bindings,omitempty"`
@@ -484,7 +414,7 @@ type ListRolesResponse struct {
 
 func (x *ListRolesResponse) Reset() {
 	*x = ListRolesResponse{}
-	mi := &file_grantd_v1_query_proto_msgTypes[6]
+	mi := &file_grantd_v1_query_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -496,7 +426,7 @@ func (x *ListRolesResponse) String() string {
 func (*ListRolesResponse) ProtoMessage() {}
 
 func (x *ListRolesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_query_proto_msgTypes[6]
+	mi := &file_grantd_v1_query_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -509,7 +439,7 @@ func (x *ListRolesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRolesResponse.ProtoReflect.Descriptor instead.
 func (*ListRolesResponse) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_query_proto_rawDescGZIP(), []int{6}
+	return file_grantd_v1_query_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ListRolesResponse) GetBindings() []*RoleBinding {
@@ -545,7 +475,7 @@ type ListRevokedCertificatesRequest struct {
 
 func (x *ListRevokedCertificatesRequest) Reset() {
 	*x = ListRevokedCertificatesRequest{}
-	mi := &file_grantd_v1_query_proto_msgTypes[7]
+	mi := &file_grantd_v1_query_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -557,7 +487,7 @@ func (x *ListRevokedCertificatesRequest) String() string {
 func (*ListRevokedCertificatesRequest) ProtoMessage() {}
 
 func (x *ListRevokedCertificatesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_query_proto_msgTypes[7]
+	mi := &file_grantd_v1_query_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -570,7 +500,7 @@ func (x *ListRevokedCertificatesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRevokedCertificatesRequest.ProtoReflect.Descriptor instead.
 func (*ListRevokedCertificatesRequest) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_query_proto_rawDescGZIP(), []int{7}
+	return file_grantd_v1_query_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ListRevokedCertificatesRequest) GetPageSize() uint32 {
@@ -598,7 +528,7 @@ type ListRevokedCertificatesResponse struct {
 
 func (x *ListRevokedCertificatesResponse) Reset() {
 	*x = ListRevokedCertificatesResponse{}
-	mi := &file_grantd_v1_query_proto_msgTypes[8]
+	mi := &file_grantd_v1_query_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -610,7 +540,7 @@ func (x *ListRevokedCertificatesResponse) String() string {
 func (*ListRevokedCertificatesResponse) ProtoMessage() {}
 
 func (x *ListRevokedCertificatesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_query_proto_msgTypes[8]
+	mi := &file_grantd_v1_query_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -623,7 +553,7 @@ func (x *ListRevokedCertificatesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRevokedCertificatesResponse.ProtoReflect.Descriptor instead.
 func (*ListRevokedCertificatesResponse) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_query_proto_rawDescGZIP(), []int{8}
+	return file_grantd_v1_query_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ListRevokedCertificatesResponse) GetSerialNumbers() []string {
@@ -652,7 +582,7 @@ type ListSuspendedSubjectsRequest struct {
 
 func (x *ListSuspendedSubjectsRequest) Reset() {
 	*x = ListSuspendedSubjectsRequest{}
-	mi := &file_grantd_v1_query_proto_msgTypes[9]
+	mi := &file_grantd_v1_query_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -664,7 +594,7 @@ func (x *ListSuspendedSubjectsRequest) String() string {
 func (*ListSuspendedSubjectsRequest) ProtoMessage() {}
 
 func (x *ListSuspendedSubjectsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_query_proto_msgTypes[9]
+	mi := &file_grantd_v1_query_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -677,7 +607,7 @@ func (x *ListSuspendedSubjectsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSuspendedSubjectsRequest.ProtoReflect.Descriptor instead.
 func (*ListSuspendedSubjectsRequest) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_query_proto_rawDescGZIP(), []int{9}
+	return file_grantd_v1_query_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ListSuspendedSubjectsRequest) GetPageSize() uint32 {
@@ -705,7 +635,7 @@ type ListSuspendedSubjectsResponse struct {
 
 func (x *ListSuspendedSubjectsResponse) Reset() {
 	*x = ListSuspendedSubjectsResponse{}
-	mi := &file_grantd_v1_query_proto_msgTypes[10]
+	mi := &file_grantd_v1_query_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -717,7 +647,7 @@ func (x *ListSuspendedSubjectsResponse) String() string {
 func (*ListSuspendedSubjectsResponse) ProtoMessage() {}
 
 func (x *ListSuspendedSubjectsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_query_proto_msgTypes[10]
+	mi := &file_grantd_v1_query_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -730,7 +660,7 @@ func (x *ListSuspendedSubjectsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSuspendedSubjectsResponse.ProtoReflect.Descriptor instead.
 func (*ListSuspendedSubjectsResponse) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_query_proto_rawDescGZIP(), []int{10}
+	return file_grantd_v1_query_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListSuspendedSubjectsResponse) GetSubjects() []string {
@@ -783,12 +713,7 @@ const file_grantd_v1_query_proto_rawDesc = "" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x1b\n" +
 	"\tpage_size\x18\x02 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x03 \x01(\tR\tpageToken\"\x7f\n" +
-	"\vRoleBinding\x12\x18\n" +
-	"\asubject\x18\x01 \x01(\tR\asubject\x12\x12\n" +
-	"\x04role\x18\x02 \x01(\tR\x04role\x12\x14\n" +
-	"\x05group\x18\x03 \x01(\tR\x05group\x12,\n" +
-	"\x06scopes\x18\x04 \x03(\v2\x14.grantd.v1.RoleScopeR\x06scopes\"\xb2\x01\n" +
+	"page_token\x18\x03 \x01(\tR\tpageToken\"\xb2\x01\n" +
 	"\x11ListRolesResponse\x122\n" +
 	"\bbindings\x18\x01 \x03(\v2\x16.grantd.v1.RoleBindingR\bbindings\x12A\n" +
 	"\x10dormant_bindings\x18\x02 \x03(\v2\x16.grantd.v1.RoleBindingR\x0fdormantBindings\x12&\n" +
@@ -820,33 +745,31 @@ func file_grantd_v1_query_proto_rawDescGZIP() []byte {
 	return file_grantd_v1_query_proto_rawDescData
 }
 
-var file_grantd_v1_query_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_grantd_v1_query_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_grantd_v1_query_proto_goTypes = []any{
 	(*GetGrantRequest)(nil),                 // 0: grantd.v1.GetGrantRequest
 	(*GetGrantResponse)(nil),                // 1: grantd.v1.GetGrantResponse
 	(*ListGrantsRequest)(nil),               // 2: grantd.v1.ListGrantsRequest
 	(*ListGrantsResponse)(nil),              // 3: grantd.v1.ListGrantsResponse
 	(*ListRolesRequest)(nil),                // 4: grantd.v1.ListRolesRequest
-	(*RoleBinding)(nil),                     // 5: grantd.v1.RoleBinding
-	(*ListRolesResponse)(nil),               // 6: grantd.v1.ListRolesResponse
-	(*ListRevokedCertificatesRequest)(nil),  // 7: grantd.v1.ListRevokedCertificatesRequest
-	(*ListRevokedCertificatesResponse)(nil), // 8: grantd.v1.ListRevokedCertificatesResponse
-	(*ListSuspendedSubjectsRequest)(nil),    // 9: grantd.v1.ListSuspendedSubjectsRequest
-	(*ListSuspendedSubjectsResponse)(nil),   // 10: grantd.v1.ListSuspendedSubjectsResponse
-	(*Grant)(nil),                           // 11: grantd.v1.Grant
-	(*RoleScope)(nil),                       // 12: grantd.v1.RoleScope
+	(*ListRolesResponse)(nil),               // 5: grantd.v1.ListRolesResponse
+	(*ListRevokedCertificatesRequest)(nil),  // 6: grantd.v1.ListRevokedCertificatesRequest
+	(*ListRevokedCertificatesResponse)(nil), // 7: grantd.v1.ListRevokedCertificatesResponse
+	(*ListSuspendedSubjectsRequest)(nil),    // 8: grantd.v1.ListSuspendedSubjectsRequest
+	(*ListSuspendedSubjectsResponse)(nil),   // 9: grantd.v1.ListSuspendedSubjectsResponse
+	(*Grant)(nil),                           // 10: grantd.v1.Grant
+	(*RoleBinding)(nil),                     // 11: grantd.v1.RoleBinding
 }
 var file_grantd_v1_query_proto_depIdxs = []int32{
-	11, // 0: grantd.v1.GetGrantResponse.grant:type_name -> grantd.v1.Grant
-	11, // 1: grantd.v1.ListGrantsResponse.grants:type_name -> grantd.v1.Grant
-	12, // 2: grantd.v1.RoleBinding.scopes:type_name -> grantd.v1.RoleScope
-	5,  // 3: grantd.v1.ListRolesResponse.bindings:type_name -> grantd.v1.RoleBinding
-	5,  // 4: grantd.v1.ListRolesResponse.dormant_bindings:type_name -> grantd.v1.RoleBinding
-	5,  // [5:5] is the sub-list for method output_type
-	5,  // [5:5] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	10, // 0: grantd.v1.GetGrantResponse.grant:type_name -> grantd.v1.Grant
+	10, // 1: grantd.v1.ListGrantsResponse.grants:type_name -> grantd.v1.Grant
+	11, // 2: grantd.v1.ListRolesResponse.bindings:type_name -> grantd.v1.RoleBinding
+	11, // 3: grantd.v1.ListRolesResponse.dormant_bindings:type_name -> grantd.v1.RoleBinding
+	4,  // [4:4] is the sub-list for method output_type
+	4,  // [4:4] is the sub-list for method input_type
+	4,  // [4:4] is the sub-list for extension type_name
+	4,  // [4:4] is the sub-list for extension extendee
+	0,  // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_grantd_v1_query_proto_init() }
@@ -861,7 +784,7 @@ func file_grantd_v1_query_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_grantd_v1_query_proto_rawDesc), len(file_grantd_v1_query_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -53,9 +53,10 @@ func newActionSetDeleteCommand() *cobra.Command {
 
 func newActionSetListCommand() *cobra.Command {
 	command := &cobra.Command{Use: "list", Short: "List action sets"}
+	request := &pb.ListActionSetsRequest{PageSize: listPageSize}
+	command.Flags().StringVar(&request.Name, "name", "", "only the set with this `name`")
 	bindOperands(command)
 	return newClientCommand(command, func(ctx context.Context, s *session) error {
-		request := &pb.ListActionSetsRequest{PageSize: listPageSize}
 		addHeader := func(t *table) { t.addRow("NAME", "ACTIONS", "CHANGED AT INDEX") }
 		return printItems(s.printer, "action_sets", s.client.ListAllActionSets(ctx, request), addHeader, func(t *table, set *pb.ActionSet) {
 			t.addRow(set.GetName(), strings.Join(set.GetActions(), ","), formatIndex(set.GetChangedIndex()))

@@ -64,6 +64,7 @@ type entitlementSettings struct {
 	// These are nil unless their flags are given.
 	maxSignInAge  *time.Duration
 	ticketPattern *string
+	delegates     []string
 }
 
 // addEntitlementSettingFlags binds the flags that need no conversion to definition.
@@ -89,6 +90,8 @@ func addEntitlementSettingFlags(command *cobra.Command, definition *pb.Entitleme
 		}
 		return nil
 	})
+	flags.StringArrayVar(&settings.delegates, "delegate", nil,
+		"a `subject`, or a prefix and *, to which granted access may be delegated, or none; repeatable, and replaces the list")
 	flags.StringVar(&definition.Description, "description", "", "`text` that requesters see")
 	return settings
 }
@@ -98,6 +101,11 @@ func (s *entitlementSettings) applyTo(definition *pb.Entitlement) error {
 	definition.ApprovalTimeout = cmp.Or(s.approvalTimeout.toProto(), definition.ApprovalTimeout)
 	if s.ticketPattern != nil {
 		definition.TicketPattern = *s.ticketPattern
+	}
+	if slices.Equal(s.delegates, []string{noRequirement}) {
+		definition.Delegates = nil
+	} else if s.delegates != nil {
+		definition.Delegates = s.delegates
 	}
 	if s.maxSignInAge != nil {
 		definition.MaxSignInAge = (*durationValue)(s.maxSignInAge).toProto()
@@ -215,6 +223,7 @@ func (t *table) addEntitlementFields(e *pb.Entitlement) {
 	t.addField("Name", e.GetName())
 	t.addField("Description", e.GetDescription())
 	t.addField("Ticket pattern", e.GetTicketPattern())
+	t.addField("Delegates", strings.Join(e.GetDelegates(), ", "))
 	if e.GetMaxSignInAge() != nil {
 		t.addField("Max sign-in age", e.GetMaxSignInAge().AsDuration().String())
 	}

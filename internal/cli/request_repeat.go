@@ -250,18 +250,16 @@ func (s *session) checkBundleNotWidened(ctx context.Context, entitlement string,
 	}
 	present := response.Entitlements[0]
 	first := &pb.ResourceAccess{Resource: present.Resource, Actions: present.Actions}
-	query := &pb.ListActionSetsRequest{PageSize: listPageSize}
-	for hasMore := len(present.ActionSets) > 0; hasMore; hasMore = query.PageToken != "" {
-		page, err := s.client.ListActionSets(ctx, query)
+	for _, name := range present.ActionSets {
+		page, err := s.client.ListActionSets(ctx, &pb.ListActionSetsRequest{Name: name})
 		if err != nil {
 			return err
 		}
 		for _, set := range page.GetActionSets() {
-			if slices.Contains(present.ActionSets, set.Name) {
+			if set.Name == name { // Version 0.4.0 ignores the filter.
 				first.Actions = append(first.Actions, set.Actions...)
 			}
 		}
-		query.PageToken = page.GetNextPageToken()
 	}
 	for _, part := range append(present.AdditionalResources, first) {
 		coversPart := func(change *pb.Change) bool {

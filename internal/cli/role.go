@@ -40,11 +40,18 @@ func newRoleChangeCommand(
 	command.Flags().StringVar(&request.Group, "group", "", "a `group` that credentials name, in place of a subject")
 	command.Flags().StringVar(&request.Role, "role", "", "the `role`: admin, checker, auditor, issuer, agent or provisioner")
 	registerCompletion(command, "role", completeRole)
-	command.Flags().StringArrayVar(&request.Scopes, "scope", nil, "a resource `pattern` of an issuer or an agent; repeatable")
+	command.Flags().StringArrayVar(&request.Scopes, "scope", nil, "a resource `pattern` to which the role is limited; repeatable")
 	var maxTTL durationValue
 	if command.Name() == "add" {
 		command.Flags().Var(&maxTTL, "max-ttl", "how far ahead the end of an issuer's grants may be")
-		command.Example = "  grantd role add svc:gateway checker\n  grantd role add svc:renewer issuer --scope 'db/orders/**' --max-ttl 12h"
+		command.Flags().StringVar(
+			&request.NamePrefix,
+			"name-prefix",
+			"",
+			"the scopes include the groups and action sets that start with this `text`",
+		)
+		command.Example = "  grantd role add svc:gateway checker\n  grantd role add svc:shop checker --scope 'shop/**'\n" +
+			"  grantd role add svc:renewer issuer --scope 'db/orders/**' --max-ttl 12h"
 	}
 	bindOperands(command, "subject|group", "role")
 	return newWriteCommand(command, &request.OperationId, func(ctx context.Context, c *client.Client) (*pb.WriteResult, error) {
@@ -80,6 +87,9 @@ func formatScopes(scopes []*pb.RoleScope) string {
 	for index, scope := range scopes {
 		if texts[index] = scope.GetResource(); scope.GetMaxTtl() != nil {
 			texts[index] += " for " + scope.GetMaxTtl().AsDuration().String()
+		}
+		if scope.GetNamePrefix() != "" {
+			texts[index] += " with names " + scope.GetNamePrefix() + "*"
 		}
 	}
 	return strings.Join(texts, ", ")

@@ -113,6 +113,8 @@ type Config struct {
 	OIDC *OIDC `json:"oidc,omitempty"`
 	// ServiceAccountIssuers are the Kubernetes clusters whose service account tokens are accepted.
 	ServiceAccountIssuers []ServiceAccountIssuer `json:"service_account_issuers,omitempty"`
+	// TokenIssuers are further OpenID Connect issuers whose tokens are accepted.
+	TokenIssuers []TokenIssuer `json:"token_issuers,omitempty"`
 	// Webhook, if set, tells approvers of access requests while this node is the leader.
 	Webhook *Webhook `json:"webhook,omitempty"`
 	// SCIM, if set, lets an identity provider keep users and groups current through this node.
@@ -179,6 +181,9 @@ func Load(path string) (*Config, error) {
 	}
 	for index := range config.ServiceAccountIssuers {
 		config.ServiceAccountIssuers[index].resolveFields(filepath.Dir(path))
+	}
+	for index := range config.TokenIssuers {
+		config.TokenIssuers[index].resolveFields(filepath.Dir(path))
 	}
 	config.resolveWorkflowSettings(filepath.Dir(path))
 	return config, nil

@@ -28,6 +28,8 @@ func (c *Config) Validate() error {
 		ValidateZone(c.Zone),
 		c.OIDC.validateFields(),
 		validateServiceAccountIssuers(c.ServiceAccountIssuers),
+		validateTokenIssuers(c.TokenIssuers),
+		c.validateSubjectPrefixes(),
 		c.Webhook.validateFields(),
 		c.SCIM.validateFields(c.OIDC),
 	}

@@ -1932,8 +1932,10 @@ type StoredActionSet struct {
 	Deleted      bool                   `protobuf:"varint,3,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	// Parallel to actions: the sequence of the write that added each, or 0 if that precedes format 4. Empty before format 4.
 	AddedSequences []uint64 `protobuf:"varint,4,rep,packed,name=added_sequences,json=addedSequences,proto3" json:"added_sequences,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The name had the name_prefix of a role when the set was put.
+	BelongsToTenant bool `protobuf:"varint,15,opt,name=belongs_to_tenant,json=belongsToTenant,proto3" json:"belongs_to_tenant,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *StoredActionSet) Reset() {
@@ -1994,6 +1996,66 @@ func (x *StoredActionSet) GetAddedSequences() []uint64 {
 	return nil
 }
 
+func (x *StoredActionSet) GetBelongsToTenant() bool {
+	if x != nil {
+		return x.BelongsToTenant
+	}
+	return false
+}
+
+// StoredNameCounts counts the names that callers other than admins have used up under one name prefix.
+type StoredNameCounts struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	GroupCount     uint32                 `protobuf:"varint,1,opt,name=group_count,json=groupCount,proto3" json:"group_count,omitempty"`
+	ActionSetCount uint32                 `protobuf:"varint,2,opt,name=action_set_count,json=actionSetCount,proto3" json:"action_set_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *StoredNameCounts) Reset() {
+	*x = StoredNameCounts{}
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredNameCounts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredNameCounts) ProtoMessage() {}
+
+func (x *StoredNameCounts) ProtoReflect() protoreflect.Message {
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredNameCounts.ProtoReflect.Descriptor instead.
+func (*StoredNameCounts) Descriptor() ([]byte, []int) {
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *StoredNameCounts) GetGroupCount() uint32 {
+	if x != nil {
+		return x.GroupCount
+	}
+	return 0
+}
+
+func (x *StoredNameCounts) GetActionSetCount() uint32 {
+	if x != nil {
+		return x.ActionSetCount
+	}
+	return 0
+}
+
 // StoredRoleBinding is empty unless the role has scopes.
 type StoredRoleBinding struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2004,7 +2066,7 @@ type StoredRoleBinding struct {
 
 func (x *StoredRoleBinding) Reset() {
 	*x = StoredRoleBinding{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[23]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2016,7 +2078,7 @@ func (x *StoredRoleBinding) String() string {
 func (*StoredRoleBinding) ProtoMessage() {}
 
 func (x *StoredRoleBinding) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[23]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2029,7 +2091,7 @@ func (x *StoredRoleBinding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredRoleBinding.ProtoReflect.Descriptor instead.
 func (*StoredRoleBinding) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{23}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *StoredRoleBinding) GetScopes() []*grantdv1.RoleScope {
@@ -2067,7 +2129,7 @@ type StoredRequest struct {
 
 func (x *StoredRequest) Reset() {
 	*x = StoredRequest{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[24]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2079,7 +2141,7 @@ func (x *StoredRequest) String() string {
 func (*StoredRequest) ProtoMessage() {}
 
 func (x *StoredRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[24]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2092,7 +2154,7 @@ func (x *StoredRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredRequest.ProtoReflect.Descriptor instead.
 func (*StoredRequest) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{24}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *StoredRequest) GetRequest() *grantdv1.AccessRequest {
@@ -2180,7 +2242,7 @@ type StoredApproval struct {
 
 func (x *StoredApproval) Reset() {
 	*x = StoredApproval{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[25]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2192,7 +2254,7 @@ func (x *StoredApproval) String() string {
 func (*StoredApproval) ProtoMessage() {}
 
 func (x *StoredApproval) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[25]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2205,7 +2267,7 @@ func (x *StoredApproval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredApproval.ProtoReflect.Descriptor instead.
 func (*StoredApproval) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{25}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *StoredApproval) GetSubject() string {
@@ -2246,7 +2308,7 @@ type StoredReinstatements struct {
 
 func (x *StoredReinstatements) Reset() {
 	*x = StoredReinstatements{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[26]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2258,7 +2320,7 @@ func (x *StoredReinstatements) String() string {
 func (*StoredReinstatements) ProtoMessage() {}
 
 func (x *StoredReinstatements) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[26]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2271,7 +2333,7 @@ func (x *StoredReinstatements) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredReinstatements.ProtoReflect.Descriptor instead.
 func (*StoredReinstatements) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{26}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *StoredReinstatements) GetCount() uint64 {
@@ -2291,7 +2353,7 @@ type StoredPendingRequests struct {
 
 func (x *StoredPendingRequests) Reset() {
 	*x = StoredPendingRequests{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[27]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2303,7 +2365,7 @@ func (x *StoredPendingRequests) String() string {
 func (*StoredPendingRequests) ProtoMessage() {}
 
 func (x *StoredPendingRequests) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[27]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2316,7 +2378,7 @@ func (x *StoredPendingRequests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredPendingRequests.ProtoReflect.Descriptor instead.
 func (*StoredPendingRequests) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{27}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *StoredPendingRequests) GetRequestKeys() [][]byte {
@@ -2337,7 +2399,7 @@ type StoredRequestQuota struct {
 
 func (x *StoredRequestQuota) Reset() {
 	*x = StoredRequestQuota{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[28]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2349,7 +2411,7 @@ func (x *StoredRequestQuota) String() string {
 func (*StoredRequestQuota) ProtoMessage() {}
 
 func (x *StoredRequestQuota) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[28]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2362,7 +2424,7 @@ func (x *StoredRequestQuota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredRequestQuota.ProtoReflect.Descriptor instead.
 func (*StoredRequestQuota) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{28}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *StoredRequestQuota) GetRefilledUnixNanos() int64 {
@@ -2390,7 +2452,7 @@ type StoredSubjectRevocation struct {
 
 func (x *StoredSubjectRevocation) Reset() {
 	*x = StoredSubjectRevocation{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[29]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2402,7 +2464,7 @@ func (x *StoredSubjectRevocation) String() string {
 func (*StoredSubjectRevocation) ProtoMessage() {}
 
 func (x *StoredSubjectRevocation) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[29]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2415,7 +2477,7 @@ func (x *StoredSubjectRevocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredSubjectRevocation.ProtoReflect.Descriptor instead.
 func (*StoredSubjectRevocation) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{29}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *StoredSubjectRevocation) GetSubject() string {
@@ -2455,7 +2517,7 @@ type StoredOutcome struct {
 
 func (x *StoredOutcome) Reset() {
 	*x = StoredOutcome{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[30]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2467,7 +2529,7 @@ func (x *StoredOutcome) String() string {
 func (*StoredOutcome) ProtoMessage() {}
 
 func (x *StoredOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[30]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2480,7 +2542,7 @@ func (x *StoredOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredOutcome.ProtoReflect.Descriptor instead.
 func (*StoredOutcome) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{30}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *StoredOutcome) GetRequestHash() []byte {
@@ -2559,7 +2621,7 @@ type StoredClosedIDs struct {
 
 func (x *StoredClosedIDs) Reset() {
 	*x = StoredClosedIDs{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[31]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2571,7 +2633,7 @@ func (x *StoredClosedIDs) String() string {
 func (*StoredClosedIDs) ProtoMessage() {}
 
 func (x *StoredClosedIDs) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[31]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2584,7 +2646,7 @@ func (x *StoredClosedIDs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredClosedIDs.ProtoReflect.Descriptor instead.
 func (*StoredClosedIDs) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{31}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *StoredClosedIDs) GetStartUnixNanos() int64 {
@@ -2619,7 +2681,7 @@ type StoredQuota struct {
 
 func (x *StoredQuota) Reset() {
 	*x = StoredQuota{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[32]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2631,7 +2693,7 @@ func (x *StoredQuota) String() string {
 func (*StoredQuota) ProtoMessage() {}
 
 func (x *StoredQuota) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[32]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2644,7 +2706,7 @@ func (x *StoredQuota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredQuota.ProtoReflect.Descriptor instead.
 func (*StoredQuota) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{32}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *StoredQuota) GetLimit() *grantdv1.QuotaAmount {
@@ -2674,7 +2736,7 @@ type StoredQuotaUsage struct {
 
 func (x *StoredQuotaUsage) Reset() {
 	*x = StoredQuotaUsage{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[33]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2686,7 +2748,7 @@ func (x *StoredQuotaUsage) String() string {
 func (*StoredQuotaUsage) ProtoMessage() {}
 
 func (x *StoredQuotaUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[33]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2699,7 +2761,7 @@ func (x *StoredQuotaUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredQuotaUsage.ProtoReflect.Descriptor instead.
 func (*StoredQuotaUsage) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{33}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *StoredQuotaUsage) GetBucket() uint64 {
@@ -2742,7 +2804,7 @@ type StoredQuotaPeak struct {
 
 func (x *StoredQuotaPeak) Reset() {
 	*x = StoredQuotaPeak{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[34]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2754,7 +2816,7 @@ func (x *StoredQuotaPeak) String() string {
 func (*StoredQuotaPeak) ProtoMessage() {}
 
 func (x *StoredQuotaPeak) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[34]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2767,7 +2829,7 @@ func (x *StoredQuotaPeak) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredQuotaPeak.ProtoReflect.Descriptor instead.
 func (*StoredQuotaPeak) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{34}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *StoredQuotaPeak) GetSubject() string {
@@ -2805,7 +2867,7 @@ type StoredPurge struct {
 
 func (x *StoredPurge) Reset() {
 	*x = StoredPurge{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[35]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2817,7 +2879,7 @@ func (x *StoredPurge) String() string {
 func (*StoredPurge) ProtoMessage() {}
 
 func (x *StoredPurge) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[35]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2830,7 +2892,7 @@ func (x *StoredPurge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredPurge.ProtoReflect.Descriptor instead.
 func (*StoredPurge) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{35}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *StoredPurge) GetNextKey() []byte {
@@ -2881,7 +2943,7 @@ type StoredPurgeDeferral struct {
 
 func (x *StoredPurgeDeferral) Reset() {
 	*x = StoredPurgeDeferral{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[36]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2893,7 +2955,7 @@ func (x *StoredPurgeDeferral) String() string {
 func (*StoredPurgeDeferral) ProtoMessage() {}
 
 func (x *StoredPurgeDeferral) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[36]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2906,7 +2968,7 @@ func (x *StoredPurgeDeferral) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredPurgeDeferral.ProtoReflect.Descriptor instead.
 func (*StoredPurgeDeferral) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{36}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *StoredPurgeDeferral) GetBucket() uint64 {
@@ -2944,7 +3006,7 @@ type StoredPurgeFrame struct {
 
 func (x *StoredPurgeFrame) Reset() {
 	*x = StoredPurgeFrame{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[37]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2956,7 +3018,7 @@ func (x *StoredPurgeFrame) String() string {
 func (*StoredPurgeFrame) ProtoMessage() {}
 
 func (x *StoredPurgeFrame) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[37]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2969,7 +3031,7 @@ func (x *StoredPurgeFrame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredPurgeFrame.ProtoReflect.Descriptor instead.
 func (*StoredPurgeFrame) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{37}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *StoredPurgeFrame) GetIdKey() []byte {
@@ -3039,7 +3101,7 @@ type StoredSpellings_Spelling struct {
 
 func (x *StoredSpellings_Spelling) Reset() {
 	*x = StoredSpellings_Spelling{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[38]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3051,7 +3113,7 @@ func (x *StoredSpellings_Spelling) String() string {
 func (*StoredSpellings_Spelling) ProtoMessage() {}
 
 func (x *StoredSpellings_Spelling) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[38]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3093,7 +3155,7 @@ type StoredDependencies_Dependency struct {
 
 func (x *StoredDependencies_Dependency) Reset() {
 	*x = StoredDependencies_Dependency{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[39]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3105,7 +3167,7 @@ func (x *StoredDependencies_Dependency) String() string {
 func (*StoredDependencies_Dependency) ProtoMessage() {}
 
 func (x *StoredDependencies_Dependency) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[39]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3153,7 +3215,7 @@ type StoredEntryHistory_Removal struct {
 
 func (x *StoredEntryHistory_Removal) Reset() {
 	*x = StoredEntryHistory_Removal{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[40]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3165,7 +3227,7 @@ func (x *StoredEntryHistory_Removal) String() string {
 func (*StoredEntryHistory_Removal) ProtoMessage() {}
 
 func (x *StoredEntryHistory_Removal) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[40]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3214,7 +3276,7 @@ type StoredShapes_Shape struct {
 
 func (x *StoredShapes_Shape) Reset() {
 	*x = StoredShapes_Shape{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[41]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3226,7 +3288,7 @@ func (x *StoredShapes_Shape) String() string {
 func (*StoredShapes_Shape) ProtoMessage() {}
 
 func (x *StoredShapes_Shape) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[41]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3486,12 +3548,17 @@ const file_grantd_wire_v1_state_proto_rawDesc = "" +
 	"\vgrant_count\x18\x06 \x01(\x04R\n" +
 	"grantCount\x12\x1d\n" +
 	"\n" +
-	"grant_keys\x18\a \x03(\fR\tgrantKeys\"\x93\x01\n" +
+	"grant_keys\x18\a \x03(\fR\tgrantKeys\"\xbf\x01\n" +
 	"\x0fStoredActionSet\x12\x18\n" +
 	"\aactions\x18\x01 \x03(\tR\aactions\x12#\n" +
 	"\rchanged_index\x18\x02 \x01(\x04R\fchangedIndex\x12\x18\n" +
 	"\adeleted\x18\x03 \x01(\bR\adeleted\x12'\n" +
-	"\x0fadded_sequences\x18\x04 \x03(\x04R\x0eaddedSequences\"A\n" +
+	"\x0fadded_sequences\x18\x04 \x03(\x04R\x0eaddedSequences\x12*\n" +
+	"\x11belongs_to_tenant\x18\x0f \x01(\bR\x0fbelongsToTenant\"]\n" +
+	"\x10StoredNameCounts\x12\x1f\n" +
+	"\vgroup_count\x18\x01 \x01(\rR\n" +
+	"groupCount\x12(\n" +
+	"\x10action_set_count\x18\x02 \x01(\rR\x0eactionSetCount\"A\n" +
 	"\x11StoredRoleBinding\x12,\n" +
 	"\x06scopes\x18\x01 \x03(\v2\x14.grantd.v1.RoleScopeR\x06scopes\"\x8d\x04\n" +
 	"\rStoredRequest\x122\n" +
@@ -3580,7 +3647,7 @@ func file_grantd_wire_v1_state_proto_rawDescGZIP() []byte {
 	return file_grantd_wire_v1_state_proto_rawDescData
 }
 
-var file_grantd_wire_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_grantd_wire_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_grantd_wire_v1_state_proto_goTypes = []any{
 	(*StoredProgress)(nil),                // 0: grantd.wire.v1.StoredProgress
 	(*StoredAuditChain)(nil),              // 1: grantd.wire.v1.StoredAuditChain
@@ -3605,63 +3672,64 @@ var file_grantd_wire_v1_state_proto_goTypes = []any{
 	(*StoredRevocation)(nil),              // 20: grantd.wire.v1.StoredRevocation
 	(*StoredShapes)(nil),                  // 21: grantd.wire.v1.StoredShapes
 	(*StoredActionSet)(nil),               // 22: grantd.wire.v1.StoredActionSet
-	(*StoredRoleBinding)(nil),             // 23: grantd.wire.v1.StoredRoleBinding
-	(*StoredRequest)(nil),                 // 24: grantd.wire.v1.StoredRequest
-	(*StoredApproval)(nil),                // 25: grantd.wire.v1.StoredApproval
-	(*StoredReinstatements)(nil),          // 26: grantd.wire.v1.StoredReinstatements
-	(*StoredPendingRequests)(nil),         // 27: grantd.wire.v1.StoredPendingRequests
-	(*StoredRequestQuota)(nil),            // 28: grantd.wire.v1.StoredRequestQuota
-	(*StoredSubjectRevocation)(nil),       // 29: grantd.wire.v1.StoredSubjectRevocation
-	(*StoredOutcome)(nil),                 // 30: grantd.wire.v1.StoredOutcome
-	(*StoredClosedIDs)(nil),               // 31: grantd.wire.v1.StoredClosedIDs
-	(*StoredQuota)(nil),                   // 32: grantd.wire.v1.StoredQuota
-	(*StoredQuotaUsage)(nil),              // 33: grantd.wire.v1.StoredQuotaUsage
-	(*StoredQuotaPeak)(nil),               // 34: grantd.wire.v1.StoredQuotaPeak
-	(*StoredPurge)(nil),                   // 35: grantd.wire.v1.StoredPurge
-	(*StoredPurgeDeferral)(nil),           // 36: grantd.wire.v1.StoredPurgeDeferral
-	(*StoredPurgeFrame)(nil),              // 37: grantd.wire.v1.StoredPurgeFrame
-	(*StoredSpellings_Spelling)(nil),      // 38: grantd.wire.v1.StoredSpellings.Spelling
-	(*StoredDependencies_Dependency)(nil), // 39: grantd.wire.v1.StoredDependencies.Dependency
-	(*StoredEntryHistory_Removal)(nil),    // 40: grantd.wire.v1.StoredEntryHistory.Removal
-	(*StoredShapes_Shape)(nil),            // 41: grantd.wire.v1.StoredShapes.Shape
-	(*grantdv1.QuotaAmount)(nil),          // 42: grantd.v1.QuotaAmount
-	(Capacity)(0),                         // 43: grantd.wire.v1.Capacity
-	(*grantdv1.AuditRecord)(nil),          // 44: grantd.v1.AuditRecord
-	(*grantdv1.RoleScope)(nil),            // 45: grantd.v1.RoleScope
-	(*grantdv1.AccessRequest)(nil),        // 46: grantd.v1.AccessRequest
-	(*grantdv1.Principals)(nil),           // 47: grantd.v1.Principals
-	(*grantdv1.Error)(nil),                // 48: grantd.v1.Error
-	(*grantdv1.WriteResult)(nil),          // 49: grantd.v1.WriteResult
+	(*StoredNameCounts)(nil),              // 23: grantd.wire.v1.StoredNameCounts
+	(*StoredRoleBinding)(nil),             // 24: grantd.wire.v1.StoredRoleBinding
+	(*StoredRequest)(nil),                 // 25: grantd.wire.v1.StoredRequest
+	(*StoredApproval)(nil),                // 26: grantd.wire.v1.StoredApproval
+	(*StoredReinstatements)(nil),          // 27: grantd.wire.v1.StoredReinstatements
+	(*StoredPendingRequests)(nil),         // 28: grantd.wire.v1.StoredPendingRequests
+	(*StoredRequestQuota)(nil),            // 29: grantd.wire.v1.StoredRequestQuota
+	(*StoredSubjectRevocation)(nil),       // 30: grantd.wire.v1.StoredSubjectRevocation
+	(*StoredOutcome)(nil),                 // 31: grantd.wire.v1.StoredOutcome
+	(*StoredClosedIDs)(nil),               // 32: grantd.wire.v1.StoredClosedIDs
+	(*StoredQuota)(nil),                   // 33: grantd.wire.v1.StoredQuota
+	(*StoredQuotaUsage)(nil),              // 34: grantd.wire.v1.StoredQuotaUsage
+	(*StoredQuotaPeak)(nil),               // 35: grantd.wire.v1.StoredQuotaPeak
+	(*StoredPurge)(nil),                   // 36: grantd.wire.v1.StoredPurge
+	(*StoredPurgeDeferral)(nil),           // 37: grantd.wire.v1.StoredPurgeDeferral
+	(*StoredPurgeFrame)(nil),              // 38: grantd.wire.v1.StoredPurgeFrame
+	(*StoredSpellings_Spelling)(nil),      // 39: grantd.wire.v1.StoredSpellings.Spelling
+	(*StoredDependencies_Dependency)(nil), // 40: grantd.wire.v1.StoredDependencies.Dependency
+	(*StoredEntryHistory_Removal)(nil),    // 41: grantd.wire.v1.StoredEntryHistory.Removal
+	(*StoredShapes_Shape)(nil),            // 42: grantd.wire.v1.StoredShapes.Shape
+	(*grantdv1.QuotaAmount)(nil),          // 43: grantd.v1.QuotaAmount
+	(Capacity)(0),                         // 44: grantd.wire.v1.Capacity
+	(*grantdv1.AuditRecord)(nil),          // 45: grantd.v1.AuditRecord
+	(*grantdv1.RoleScope)(nil),            // 46: grantd.v1.RoleScope
+	(*grantdv1.AccessRequest)(nil),        // 47: grantd.v1.AccessRequest
+	(*grantdv1.Principals)(nil),           // 48: grantd.v1.Principals
+	(*grantdv1.Error)(nil),                // 49: grantd.v1.Error
+	(*grantdv1.WriteResult)(nil),          // 50: grantd.v1.WriteResult
 }
 var file_grantd_wire_v1_state_proto_depIdxs = []int32{
 	1,  // 0: grantd.wire.v1.StoredProgress.audit:type_name -> grantd.wire.v1.StoredAuditChain
-	31, // 1: grantd.wire.v1.StoredProgress.closed_ids:type_name -> grantd.wire.v1.StoredClosedIDs
-	42, // 2: grantd.wire.v1.StoredProgress.default_quota:type_name -> grantd.v1.QuotaAmount
-	34, // 3: grantd.wire.v1.StoredProgress.quota_peak:type_name -> grantd.wire.v1.StoredQuotaPeak
-	35, // 4: grantd.wire.v1.StoredProgress.purge:type_name -> grantd.wire.v1.StoredPurge
-	43, // 5: grantd.wire.v1.StoredProgress.capacity:type_name -> grantd.wire.v1.Capacity
+	32, // 1: grantd.wire.v1.StoredProgress.closed_ids:type_name -> grantd.wire.v1.StoredClosedIDs
+	43, // 2: grantd.wire.v1.StoredProgress.default_quota:type_name -> grantd.v1.QuotaAmount
+	35, // 3: grantd.wire.v1.StoredProgress.quota_peak:type_name -> grantd.wire.v1.StoredQuotaPeak
+	36, // 4: grantd.wire.v1.StoredProgress.purge:type_name -> grantd.wire.v1.StoredPurge
+	44, // 5: grantd.wire.v1.StoredProgress.capacity:type_name -> grantd.wire.v1.Capacity
 	3,  // 6: grantd.wire.v1.StoredAuditChain.complete:type_name -> grantd.wire.v1.StoredAuditWindow
 	3,  // 7: grantd.wire.v1.StoredAuditChain.security:type_name -> grantd.wire.v1.StoredAuditWindow
 	4,  // 8: grantd.wire.v1.StoredAuditChain.recent_observations:type_name -> grantd.wire.v1.StoredRecentObservation
 	2,  // 9: grantd.wire.v1.StoredAuditChain.refusal_usages:type_name -> grantd.wire.v1.StoredRefusalUsage
-	44, // 10: grantd.wire.v1.StoredAuditRecord.record:type_name -> grantd.v1.AuditRecord
+	45, // 10: grantd.wire.v1.StoredAuditRecord.record:type_name -> grantd.v1.AuditRecord
 	6,  // 11: grantd.wire.v1.StoredAuditRecord.evidence:type_name -> grantd.wire.v1.StoredEvidenceReference
 	20, // 12: grantd.wire.v1.StoredGrant.revocation:type_name -> grantd.wire.v1.StoredRevocation
-	38, // 13: grantd.wire.v1.StoredSpellings.spellings:type_name -> grantd.wire.v1.StoredSpellings.Spelling
-	39, // 14: grantd.wire.v1.StoredDependencies.dependencies:type_name -> grantd.wire.v1.StoredDependencies.Dependency
-	40, // 15: grantd.wire.v1.StoredEntryHistory.removals:type_name -> grantd.wire.v1.StoredEntryHistory.Removal
+	39, // 13: grantd.wire.v1.StoredSpellings.spellings:type_name -> grantd.wire.v1.StoredSpellings.Spelling
+	40, // 14: grantd.wire.v1.StoredDependencies.dependencies:type_name -> grantd.wire.v1.StoredDependencies.Dependency
+	41, // 15: grantd.wire.v1.StoredEntryHistory.removals:type_name -> grantd.wire.v1.StoredEntryHistory.Removal
 	15, // 16: grantd.wire.v1.StoredEntryHistory.unconfirmed_activations:type_name -> grantd.wire.v1.StoredActivation
-	41, // 17: grantd.wire.v1.StoredShapes.shapes:type_name -> grantd.wire.v1.StoredShapes.Shape
-	45, // 18: grantd.wire.v1.StoredRoleBinding.scopes:type_name -> grantd.v1.RoleScope
-	46, // 19: grantd.wire.v1.StoredRequest.request:type_name -> grantd.v1.AccessRequest
-	25, // 20: grantd.wire.v1.StoredRequest.approvals:type_name -> grantd.wire.v1.StoredApproval
-	47, // 21: grantd.wire.v1.StoredRequest.requester_groups:type_name -> grantd.v1.Principals
-	48, // 22: grantd.wire.v1.StoredOutcome.error:type_name -> grantd.v1.Error
-	49, // 23: grantd.wire.v1.StoredOutcome.result:type_name -> grantd.v1.WriteResult
-	42, // 24: grantd.wire.v1.StoredQuota.limit:type_name -> grantd.v1.QuotaAmount
-	33, // 25: grantd.wire.v1.StoredQuota.usages:type_name -> grantd.wire.v1.StoredQuotaUsage
-	37, // 26: grantd.wire.v1.StoredPurge.stack:type_name -> grantd.wire.v1.StoredPurgeFrame
-	36, // 27: grantd.wire.v1.StoredPurge.deferrals:type_name -> grantd.wire.v1.StoredPurgeDeferral
+	42, // 17: grantd.wire.v1.StoredShapes.shapes:type_name -> grantd.wire.v1.StoredShapes.Shape
+	46, // 18: grantd.wire.v1.StoredRoleBinding.scopes:type_name -> grantd.v1.RoleScope
+	47, // 19: grantd.wire.v1.StoredRequest.request:type_name -> grantd.v1.AccessRequest
+	26, // 20: grantd.wire.v1.StoredRequest.approvals:type_name -> grantd.wire.v1.StoredApproval
+	48, // 21: grantd.wire.v1.StoredRequest.requester_groups:type_name -> grantd.v1.Principals
+	49, // 22: grantd.wire.v1.StoredOutcome.error:type_name -> grantd.v1.Error
+	50, // 23: grantd.wire.v1.StoredOutcome.result:type_name -> grantd.v1.WriteResult
+	43, // 24: grantd.wire.v1.StoredQuota.limit:type_name -> grantd.v1.QuotaAmount
+	34, // 25: grantd.wire.v1.StoredQuota.usages:type_name -> grantd.wire.v1.StoredQuotaUsage
+	38, // 26: grantd.wire.v1.StoredPurge.stack:type_name -> grantd.wire.v1.StoredPurgeFrame
+	37, // 27: grantd.wire.v1.StoredPurge.deferrals:type_name -> grantd.wire.v1.StoredPurgeDeferral
 	28, // [28:28] is the sub-list for method output_type
 	28, // [28:28] is the sub-list for method input_type
 	28, // [28:28] is the sub-list for extension type_name
@@ -3681,7 +3749,7 @@ func file_grantd_wire_v1_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_grantd_wire_v1_state_proto_rawDesc), len(file_grantd_wire_v1_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   42,
+			NumMessages:   43,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -155,7 +155,7 @@ var sessionMutants = []mutant{
 	{
 		name: "a session outlasts the role of its caller",
 		edits: []edit{
-			{"server/session/registry.go", "s.foreignCount > 0 &&", "false &&"},
+			{"server/session/registry.go", "if registered.isForeign {", "if false && registered.isForeign {"},
 		},
 		testPackage:     "server/session",
 		scenario:        "TestSessionOfAnotherSubjectNeedsTheCheckerRoleThroughout",

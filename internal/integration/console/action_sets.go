@@ -21,25 +21,36 @@ func (r recordReader) listActionSets() (list[*pb.ActionSet], error) {
 	})
 }
 
-// getActionsBySet reads the action sets once. It returns nil unless it could read all.
-func (r recordReader) getActionsBySet() map[string][]string {
-	if !r.hasReadActionSets {
-		r.hasReadActionSets = true
-		if sets, err := r.listActionSets(); err == nil && sets.NextPageToken == "" {
-			r.actionsBySet = map[string][]string{}
-			for _, set := range sets.Items {
-				r.actionsBySet[set.GetName()] = set.GetActions()
-			}
-		}
+// fetchActionSet returns nil for a set that does not exist. It reads each set once, by name, because a list omits those of other tenants.
+func (r recordReader) fetchActionSet(name string) (*pb.ActionSet, error) {
+	if set, isCached := r.actionSetsByName[name]; isCached {
+		return set, nil
 	}
-	return r.actionsBySet
+	response, err := r.groups.ListActionSets(r.request.Context(), &pb.ListActionSetsRequest{Name: name})
+	if err != nil {
+		return nil, err
+	}
+	if r.actionSetsByName == nil {
+		r.actionSetsByName = map[string]*pb.ActionSet{}
+	}
+	r.actionSetsByName[name] = nil
+	for _, set := range response.GetActionSets() {
+		r.actionSetsByName[set.GetName()] = set
+	}
+	return r.actionSetsByName[name], nil
+}
+
+// listSetActions returns nothing for a set that cannot be read.
+func (r recordReader) listSetActions(name string) []string {
+	set, _ := r.fetchActionSet(name)
+	return set.GetActions()
 }
 
 // ListDeletedSets returns those of names that are known to be deleted.
 func (p *page) ListDeletedSets(names []string) []string {
 	return slices.DeleteFunc(slices.Clone(names), func(name string) bool {
-		_, exists := p.records.getActionsBySet()[name]
-		return exists || p.actionsBySet == nil
+		set, err := p.records.fetchActionSet(name)
+		return set != nil || err != nil
 	})
 }
 
@@ -47,7 +58,8 @@ func (p *page) ListDeletedSets(names []string) []string {
 func (p *page) allowsNothing(record timedRecord) bool {
 	g, isGrant := record.(*pb.Grant)
 	return isGrant && len(g.GetActions()) == len(g.GetLostActions()) && !slices.ContainsFunc(g.GetActionSets(), func(name string) bool {
-		return len(p.records.getActionsBySet()[name]) > 0 || p.actionsBySet == nil
+		set, err := p.records.fetchActionSet(name)
+		return len(set.GetActions()) > 0 || err != nil
 	})
 }
 

@@ -38,6 +38,9 @@ func (p *page) parseAuditSearch() (*auditSearch, error) {
 	startTime, startError := p.parseTimeField("start_time")
 	endTime, endError := p.parseTimeField("end_time")
 	hasSubject := p.GetField("subject") != "" || !p.GetAuthority().IsAuditor
+	if authority := p.GetAuthority(); authority.HasAuditorRole() && !authority.IsAuditor {
+		hasSubject = p.GetField("subject") == p.Caller.GetSubject() // Its scopes do not cover what others inherit.
+	}
 	return &auditSearch{page: p, query: &pb.QueryAuditRequest{
 		Subject: p.GetField("subject"), Resource: p.GetField("resource"), Group: p.GetField("group"), StartTime: startTime, EndTime: endTime,
 		BreakGlassOnly: p.GetField("break_glass") != "", SecurityOnly: p.GetField("security") != "",

@@ -2,6 +2,7 @@ package console
 
 import (
 	"slices"
+	"strings"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
@@ -9,8 +10,9 @@ import (
 
 // authority decides which buttons a page offers. The API authorizes each write by itself.
 type authority struct {
+	// IsAuditor is false for an auditor with scopes.
 	IsAdmin, IsAuditor, IsIssuer bool
-	issuerScopes                 []model.Pattern
+	issuerScopes, auditorScopes  []*pb.RoleScope
 }
 
 // GetAuthority reads the caller's roles once. If that fails, it offers nothing that needs a role.
@@ -21,9 +23,15 @@ func (p *page) GetAuthority() *authority {
 			return slices.Contains(identity.GetRoles(), role) || slices.Contains(identity.GetRoles(), "admin")
 		}
 		p.authority = &authority{IsAdmin: hasRole("admin"), IsAuditor: hasRole("auditor"), IsIssuer: hasRole("issuer")}
-		if p.authority.IsIssuer && !p.authority.IsAdmin {
-			p.authority.issuerScopes = p.listIssuerScopes()
+		for _, binding := range identity.GetScopedRoles() {
+			switch binding.GetRole() {
+			case "issuer":
+				p.authority.issuerScopes = binding.GetScopes()
+			case "auditor":
+				p.authority.IsAuditor, p.authority.auditorScopes = p.authority.IsAdmin, binding.GetScopes()
+			}
 		}
+
 	}
 	return p.authority
 }
@@ -36,25 +44,35 @@ func (r recordReader) listRoles(subject string) ([]*pb.RoleBinding, error) {
 	})
 }
 
-func (p *page) listIssuerScopes() (scopes []model.Pattern) {
-	// Only an auditor can read the scopes of its groups. Any other issuer sees little outside its scopes.
-	if !p.authority.IsAuditor {
-		return []model.Pattern{model.NewPattern(model.AllResources)}
-	}
-	roles, _ := p.records.listRoles("")
-	for _, role := range roles {
-		if role.GetRole() == "issuer" && (role.GetSubject() == p.Caller.GetSubject() || slices.Contains(p.Caller.GetGroups(), role.GetGroup())) {
-			for _, scope := range role.GetScopes() {
-				scopes = append(scopes, model.NewPattern(scope.GetResource()))
-			}
-		}
-	}
-	return scopes
+func coversResource(scopes []*pb.RoleScope, resource string) bool {
+	return slices.ContainsFunc(scopes, func(scope *pb.RoleScope) bool {
+		return model.NewPattern(scope.GetResource()).Covers(model.NewPattern(resource))
+	})
 }
 
 // CanIssue reports whether the caller may manage the grants and entitlements on resource.
 func (a *authority) CanIssue(resource string) bool {
-	return a.IsAdmin || slices.ContainsFunc(a.issuerScopes, func(scope model.Pattern) bool { return scope.Covers(model.NewPattern(resource)) })
+	return a.IsAdmin || coversResource(a.issuerScopes, resource)
+}
+
+// CanAudit reports whether the caller may list who has access to resource.
+func (a *authority) CanAudit(resource string) bool {
+	return a.IsAuditor || coversResource(a.auditorScopes, resource)
+}
+
+// HasAuditorRole reports whether the caller is an auditor, with or without scopes.
+func (a *authority) HasAuditorRole() bool { return a.IsAuditor || len(a.auditorScopes) > 0 }
+
+// CanCreateNames reports whether the caller may create some groups and action sets.
+func (a *authority) CanCreateNames() bool {
+	return a.IsAdmin || slices.ContainsFunc(a.issuerScopes, func(scope *pb.RoleScope) bool { return scope.GetNamePrefix() != "" })
+}
+
+// CanManageName reports whether the caller may change and delete the group or the action set with name.
+func (a *authority) CanManageName(name string) bool {
+	return a.IsAdmin || slices.ContainsFunc(a.issuerScopes, func(scope *pb.RoleScope) bool {
+		return scope.GetNamePrefix() != "" && strings.HasPrefix(name, scope.GetNamePrefix())
+	})
 }
 
 // CanRevoke reports whether the grant of node has not ended, and the caller may revoke it.
@@ -75,7 +93,7 @@ func (p *page) CanRevoke(node *treeNode) bool {
 // CanAdminister reports whether the caller may change the members of group.
 func (p *page) CanAdminister(group *pb.Group) bool {
 	isCallerGroup := func(name string) bool { return slices.Contains(p.Caller.GetGroups(), name) }
-	return p.GetAuthority().IsAdmin || slices.Contains(group.GetAdmins().GetSubjects(), p.Caller.GetSubject()) ||
+	return p.GetAuthority().CanManageName(group.GetName()) || slices.Contains(group.GetAdmins().GetSubjects(), p.Caller.GetSubject()) ||
 		slices.ContainsFunc(group.GetAdmins().GetGroups(), isCallerGroup)
 }
 

@@ -52,6 +52,8 @@ func listEntitlementInputs(e *pb.Entitlement) []input {
 		breakGlass,
 		{Kind: textInput, Name: "max_sign_in_age", Label: "Maximum age of the sign-in", Value: maxSignInAge, Hint: "Optional, such as 10m"},
 		{Kind: nameInput, Name: "ticket_pattern", Label: "Ticket pattern", Value: e.GetTicketPattern(), Hint: "Optional, such as INC-[0-9]+"},
+		{Kind: linesInput, Name: "delegates", Label: "Delegates", Value: strings.Join(e.GetDelegates(), "\n"), IsWide: true,
+			Hint: "Optional. Granted access may be delegated to these subjects. One on each line, such as bot:deploy or bot:*"},
 	}, listPrincipalInputs(e), []input{reasonInput})
 }
 
@@ -96,7 +98,7 @@ func parseEntitlement(values url.Values) (*pb.Entitlement, error) {
 		Actions: splitList(values.Get("actions")), ActionSets: splitList(values.Get("action_sets")),
 		Requesters: requesters, Approvers: approvers,
 		MaxTtl: maxTTL, ApprovalTimeout: approvalTimeout, RequiredApprovals: uint32(approvalCount), BreakGlass: values.Get("break_glass") != "",
-		TicketPattern: values.Get("ticket_pattern"),
+		TicketPattern: values.Get("ticket_pattern"), Delegates: splitLines(values.Get("delegates")),
 	}
 	var ageError error
 	if strings.TrimSpace(values.Get("max_sign_in_age")) != "" {

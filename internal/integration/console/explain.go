@@ -112,7 +112,7 @@ func (p *page) addSuggestions(view *explanationView, query model.Query) error {
 		known := findNearestPath(access.GetResource(), resource)
 		addSuggestion(resource, known, model.Query{Subject: subject, Action: action, Resource: known})
 	}
-	if err := cmp.Or(actionsError, resourcesError); err != nil || !p.GetAuthority().IsAuditor {
+	if err := cmp.Or(actionsError, resourcesError); err != nil || !p.GetAuthority().CanAudit(resource) {
 		return err
 	}
 	subjects, err := listAccesses("subject", "", resource)
@@ -131,7 +131,7 @@ func (p *page) addPastGrants(view *explanationView, query model.Query) error {
 	view.HasNoAccessRecords = len(current.Grants.Items)+len(current.Memberships.Items) == 0
 	search := &auditSearch{page: p, query: &pb.QueryAuditRequest{Subject: query.Subject, Resource: query.Resource}}
 	matches, err := fetchList("", maxListedCount, search.fetchPage)
-	view.PastGrants = selectPastGrants(matches.Items, query, p.Now, p.records.getActionsBySet())
+	view.PastGrants = selectPastGrants(matches.Items, query, p.Now, p.records.listSetActions)
 	view.IsIncomplete = view.IsIncomplete || len(view.PastGrants) == 0 && (matches.NextPageToken != "" || len(search.gaps) > 0)
 	return err
 }
@@ -141,7 +141,7 @@ func selectPastGrants(
 	matches []*pb.AuditMatch,
 	query model.Query,
 	now time.Time,
-	actionsBySet map[string][]string,
+	listSetActions func(name string) []string,
 ) (selected []*pb.AuditMatch) {
 	isSeen := map[string]bool{"": true}
 	for _, match := range matches {
@@ -155,7 +155,7 @@ func selectPastGrants(
 			hasEnded := change.GetKind() == pb.Change_GRANT_REVOKED || !change.GetExpiresAt().AsTime().After(now)
 			actions := slices.Clone(change.GetActions())
 			for _, set := range change.GetActionSets() {
-				actions = append(actions, actionsBySet[set]...)
+				actions = append(actions, listSetActions(set)...)
 			}
 			if hasEnded && model.CoversActions(model.CanonicalizeActions(actions), []string{query.Action}) && len(selected) < maxHintCount {
 				part := proto.CloneOf(match)

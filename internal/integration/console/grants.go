@@ -70,7 +70,7 @@ func showLookup(p *page) error {
 	if err != nil {
 		return p.renderResult("lookup", nil, err)
 	}
-	if subject == "" && (resource == "" || !p.GetAuthority().IsAuditor) {
+	if subject == "" && (resource == "" || !p.GetAuthority().HasAuditorRole()) {
 		subject = p.Caller.GetSubject()
 	}
 	accesses, err := fetchTable(p, p.records.newAccessFetcher(subject, action, resource))

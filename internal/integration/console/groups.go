@@ -43,7 +43,7 @@ func (r recordReader) listNestings(subject, group string) (list[*pb.Membership],
 // showGroups lists to a caller without a role the groups that it administers.
 func showGroups(p *page) error {
 	filter := &pb.ListGroupsRequest{}
-	seesAll := p.GetAuthority().IsAuditor || p.GetAuthority().IsIssuer
+	seesAll := p.GetAuthority().HasAuditorRole() || p.GetAuthority().IsIssuer
 	if !seesAll {
 		filter.Administrator = p.Caller.GetSubject()
 	}

@@ -29,9 +29,8 @@ type page struct {
 	isDeletedByGroup map[string]bool
 	// refusalsByEntitlement has ListEntitlementsResponse.refusals of the entitlements that were read.
 	refusalsByEntitlement map[string]string
-	// actionsBySet is the cache of getActionsBySet.
-	actionsBySet      map[string][]string
-	hasReadActionSets bool
+	// actionSetsByName is the cache of fetchActionSet.
+	actionSetsByName map[string]*pb.ActionSet
 	// isReadableByGroup is the cache of CanOpenGroup.
 	isReadableByGroup map[string]bool
 	// isRequestableByEntitlement is the cache of CanRequest.

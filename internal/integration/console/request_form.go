@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
-	"slices"
 
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -142,14 +141,15 @@ func (r recordReader) expandActionSets(entitlement *pb.Entitlement) error {
 	if len(entitlement.GetActionSets()) == 0 {
 		return nil
 	}
-	sets, err := r.listActionSets()
-	for _, set := range sets.Items {
-		if slices.Contains(entitlement.ActionSets, set.GetName()) {
-			entitlement.Actions = model.CanonicalizeActions(append(entitlement.Actions, set.GetActions()...))
+	for _, name := range entitlement.ActionSets {
+		set, err := r.fetchActionSet(name)
+		if err != nil {
+			return err
 		}
+		entitlement.Actions = model.CanonicalizeActions(append(entitlement.Actions, set.GetActions()...))
 	}
 	entitlement.ActionSets = nil
-	return err
+	return nil
 }
 
 // requestAccess refuses a blank field, which the API would read as all that the entitlement allows.

@@ -39,6 +39,7 @@ type checkProcessSettings struct {
 	CAFile, CertFile, KeyFile      string
 	OIDC                           *config.OIDC
 	ServiceAccountIssuers          []config.ServiceAccountIssuer
+	TokenIssuers                   []config.TokenIssuer
 	DataDirectory                  string
 	DecisionLogFile, ProfileSocket string
 	// VMClockFile is empty without a VMClock device. VMGeneration is the one in which the replica started.
@@ -66,6 +67,7 @@ func newCheckProcessRunner(
 		Node: settings.Node, CAFile: settings.CAFile, CertFile: settings.ServerCertFile, KeyFile: settings.ServerKeyFile,
 		OIDC: settings.OIDC, DataDirectory: settings.DataDirectory, DecisionLogFile: settings.DecisionLogFile,
 		Zone: settings.Zone, ConfirmerCount: settings.ConfirmerCount, ServiceAccountIssuers: settings.ServiceAccountIssuers,
+		TokenIssuers: settings.TokenIssuers,
 	}}
 	r.settings.VMClockFile, r.settings.VMGeneration = generation.GetOrigin()
 	if options.ProfileSocket != "" {
@@ -146,7 +148,7 @@ func RunCheckProcess(ctx context.Context, input io.Reader, logOutput io.Writer) 
 		CoreCount: coreCount, ReservedProcessorCount: reservedProcessorCount, DecisionLog: decisions, Logger: logger,
 		CAFile: settings.CAFile, CertFile: settings.CertFile, KeyFile: settings.KeyFile,
 	}
-	verifiers, err := oidc.NewVerifierSet(settings.OIDC, settings.ServiceAccountIssuers, logger)
+	verifiers, err := oidc.NewVerifierSet(settings.OIDC, settings.ServiceAccountIssuers, settings.TokenIssuers, logger)
 	if err != nil {
 		return err
 	}

@@ -30,7 +30,7 @@ func newServerWithConsole(
 	settings *config.Config,
 	options server.Options,
 ) (*server.Server, error) {
-	verifiers, err := oidc.NewVerifierSet(settings.OIDC, settings.ServiceAccountIssuers, options.Logger)
+	verifiers, err := oidc.NewVerifierSet(settings.OIDC, settings.ServiceAccountIssuers, settings.TokenIssuers, options.Logger)
 	if err != nil {
 		return nil, err
 	}

@@ -54,18 +54,22 @@ func (v *AccessHistory) findAccess(caller *wire.Caller, readIndex uint64) (acces
 		return nil, waitIndex
 	}
 	for ; v.previous != nil; v = v.previous {
-		if v.previous.access == nil || getCheckRights(v.previous.access, caller) != getCheckRights(access, caller) {
+		if v.previous.access == nil || !hasSameCheckRights(v.previous.access, access, caller) {
 			return nil, v.firstIndex
 		}
 	}
 	return access, 0
 }
 
-type checkRights struct{ isAuthenticated, canCheckAnySubject bool }
+func isAuthenticated(policy *access.Policy, caller *wire.Caller) bool {
+	return policy.AuthenticateByFloor(caller, model.MinTime) == nil
+}
 
-func getCheckRights(policy *access.Policy, caller *wire.Caller) checkRights {
-	if policy.AuthenticateByFloor(caller, model.MinTime) != nil {
-		return checkRights{}
+// hasSameCheckRights reports whether two policies answer and refuse the same checks of caller.
+func hasSameCheckRights(a, b *access.Policy, caller *wire.Caller) bool {
+	if inA, inB := isAuthenticated(a, caller), isAuthenticated(b, caller); !inA || !inB {
+		return inA == inB
 	}
-	return checkRights{isAuthenticated: true, canCheckAnySubject: policy.IsAuthorized(caller, access.CheckAnySubject, access.Cluster)}
+	first, second := a.ResolvePermission(caller, access.CheckAnySubject), b.ResolvePermission(caller, access.CheckAnySubject)
+	return first.IsEqual(&second)
 }

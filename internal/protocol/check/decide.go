@@ -6,9 +6,9 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
-	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/protocol/check/freshness"
 	"polaris.example/grantd/internal/protocol/clock"
+	"polaris.example/grantd/internal/state/access"
 	"polaris.example/grantd/internal/state/index"
 )
 
@@ -18,8 +18,6 @@ const (
 	// maxUsualWidth exceeds the width of an interval from replies that the network has not delayed.
 	maxUsualWidth = 150 * time.Millisecond
 )
-
-var errForeignSubject = apierror.NewForField(apierror.PermissionDenied, "subject", "checking another subject requires the checker role")
 
 // tryChecks is one attempt, in the replica or in its check process. It decides every check of batch that needs no wait,
 // and reports whether all are decided. rights applies if v has no AccessHistory. getLatestView is called only with batch.Yield.
@@ -52,7 +50,7 @@ func (v *View) tryChecks(
 	if rights.Generation == 0 {
 		return false
 	}
-	v.evaluateChecks(batch, &before, rights.CanCheckAnySubject)
+	v.evaluateChecks(batch, &before, &rights.OtherSubjects)
 	confirmingView := v
 	if batch.Yield != nil {
 		// The evaluation may have outlasted the lease and the evidence of v, which proved the state current when it began.
@@ -66,7 +64,7 @@ func (v *View) tryChecks(
 }
 
 // evaluateChecks gives a provisional decision to each check that proof covers and whose answer is released.
-func (v *View) evaluateChecks(batch *Batch, proof *freshness.Proof, canCheckAnySubject bool) {
+func (v *View) evaluateChecks(batch *Batch, proof *freshness.Proof, otherSubjects *access.Permission) {
 	var storage [model.QueryGroupSize]*Check
 	group := storage[:0]
 	for position := range batch.Checks {
@@ -77,8 +75,8 @@ func (v *View) evaluateChecks(batch *Batch, proof *freshness.Proof, canCheckAnyS
 		case check.Decided:
 		case !check.acceptsProof(proof):
 			batch.Wait.round = batch.Wait.arrival.firstRound
-		case !canCheckAnySubject && check.Query.Subject != batch.Caller.Subject:
-			check.Decided, check.Err = true, errForeignSubject
+		case !otherSubjects.IsUnlimited && !otherSubjects.CoversQuery(batch.Caller, &check.Query):
+			check.Decided, check.Err = true, otherSubjects.GetQueryRefusal()
 		case progress.readIndex != 0 && v.ReleasedIndex >= max(progress.readIndex, v.LoadedIndex):
 			released := *proof
 			released.Horizon.Index = v.ReleasedIndex

@@ -14,8 +14,9 @@ import (
 // CallerRights is what the access policy says of one caller, for as long as the View has the same access generation.
 type CallerRights struct {
 	// Generation is 0 unless the caller is accepted, and no unreleased change affects it.
-	Generation         uint64
-	CanCheckAnySubject bool
+	Generation uint64
+	// OtherSubjects is where the caller may check a subject other than itself.
+	OtherSubjects access.Permission
 }
 
 // GetCallerRights returns the rights with which a SharedView may answer caller.
@@ -25,12 +26,12 @@ func (v *View) GetCallerRights(caller *wire.Caller) CallerRights {
 	}
 	// The versions up to the newest must agree, because the read index advances within a generation.
 	policy, _ := v.AccessHistory.findAccess(caller, math.MaxUint64)
-	if policy == nil || !getCheckRights(policy, caller).isAuthenticated {
+	if policy == nil || !isAuthenticated(policy, caller) {
 		return CallerRights{}
 	}
 	return CallerRights{
-		Generation:         v.accessGeneration,
-		CanCheckAnySubject: policy.IsAuthorized(caller, access.CheckAnySubject, access.Cluster),
+		Generation:    v.accessGeneration,
+		OtherSubjects: policy.ResolvePermission(caller, access.CheckAnySubject),
 	}
 }
 
@@ -52,8 +53,8 @@ func (v *View) authorizeCaller(batch *Batch, proof *freshness.Proof, cached Call
 		return CallerRights{}, failure
 	}
 	return CallerRights{
-		Generation:         v.accessGeneration,
-		CanCheckAnySubject: policy.IsAuthorized(batch.Caller, access.CheckAnySubject, access.Cluster),
+		Generation:    v.accessGeneration,
+		OtherSubjects: policy.ResolvePermission(batch.Caller, access.CheckAnySubject),
 	}, nil
 }
 

@@ -67,8 +67,11 @@ func (s *Subscription) Authorize(summary *tables.Summary) *apierror.Error {
 			return apierror.NewForField(apierror.PermissionDenied, "scope", "%s needs the role %q with a scope that covers %s",
 				model.Quote(s.caller.GetSubject()), access.RoleAgent, model.Quote(pattern.Text))
 		}
+		if failure := summary.Access.Authorize(s.caller, access.CheckLocally, pattern); failure != nil {
+			return failure
+		}
 	}
-	return summary.Access.Authorize(s.caller, access.CheckLocally, access.Cluster)
+	return nil
 }
 
 // BuildUpdate returns the next message for offer, or nil. If hasMore, call it again once that is sent.

@@ -53,7 +53,7 @@ type subscriber struct {
 // Serve feeds one agent until ctx ends or an error occurs. The caller must then close stream.
 func (p *Publisher) Serve(ctx context.Context, caller *wire.Caller, stream Stream) error {
 	// A caller without the roles gets neither a buffer for its request nor a share of MaxAgentCount.
-	if failure := p.node.GetSummary().Access.Authorize(caller, access.CheckLocally, access.Cluster); failure != nil {
+	if failure := p.node.GetSummary().Access.AuthorizeAnywhere(caller, access.CheckLocally); failure != nil {
 		return failure
 	}
 	request := &wire.FeedRequest{}

@@ -33,9 +33,11 @@ func validateSelectors(data []byte, message proto.Message) *apierror.Error {
 		return refuseEmptyFields(data, message, "group", "administrator")
 	case *pb.RoleRequest:
 		// A generated client may send an empty list with a role that has no scopes.
-		if role, _ := access.ParseRole(message.GetRole()); role.IsScoped() {
+		if role, _ := access.ParseRole(message.GetRole()); role.IsScoped() || role.HasOptionalScopes() {
 			return refuseEmptyFields(data, message, "scopes")
 		}
+	case *pb.ListActionSetsRequest:
+		return refuseEmptyFields(data, message, "name")
 	case *pb.ListRolesRequest, *pb.ListEntitlementsRequest, *pb.ListRequestsRequest:
 		return refuseEmptyFields(data, message, "subject")
 	case *pb.QueryAuditRequest:

@@ -14,7 +14,7 @@ func TestEachIssuerNamesOnlyItsOwnSubjects(t *testing.T) {
 	providerKey, clusterKey, logger := newKey(), newKey(), slog.New(slog.DiscardHandler)
 	provider, cluster := newFixture(t, providerKey, "sub"), newFixture(t, clusterKey, "")
 	issuer := config.ServiceAccountIssuer{Issuer: cluster.issuer, Audience: "cli", SubjectPrefix: "serviceaccount:"}
-	set, err := NewVerifierSet(provider.verifier.settings, []config.ServiceAccountIssuer{issuer}, logger)
+	set, err := NewVerifierSet(provider.verifier.settings, []config.ServiceAccountIssuer{issuer}, nil, logger)
 	testutil.RequireNoError(t, err)
 	for _, verifier := range set {
 		go verifier.Run(t.Context())
@@ -37,6 +37,6 @@ func TestEachIssuerNamesOnlyItsOwnSubjects(t *testing.T) {
 			}
 		}
 	}
-	_, err = NewVerifierSet(nil, []config.ServiceAccountIssuer{issuer, issuer}, logger)
+	_, err = NewVerifierSet(nil, []config.ServiceAccountIssuer{issuer, issuer}, nil, logger)
 	testutil.RequireEqual(t, "refusal of a repeated issuer", err != nil, true)
 }

@@ -44,7 +44,7 @@ type Verifier struct {
 	cachePath, cacheFileName string
 	// fetchDocuments returns the provider's endpoints and its key document.
 	fetchDocuments func(context.Context) (*Provider, []byte, error)
-	mapClaims      func(*config.OIDC, *gooidc.IDToken) (*wire.Caller, error)
+	mapClaims      claimMapper
 
 	latest atomic.Pointer[snapshot]
 	// refreshRequests has capacity 1, so concurrent requests merge.

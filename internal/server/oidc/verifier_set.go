@@ -15,8 +15,10 @@ import (
 // VerifierSet has one Verifier for each issuer.
 type VerifierSet []*Verifier
 
-// NewVerifierSet returns the Verifier of signIn, unless that is nil, followed by those of issuers.
-func NewVerifierSet(signIn *config.OIDC, issuers []config.ServiceAccountIssuer, logger *slog.Logger) (set VerifierSet, _ error) {
+// NewVerifierSet returns the Verifier of signIn, unless that is nil, followed by those of issuers and tokenIssuers.
+func NewVerifierSet(
+	signIn *config.OIDC, issuers []config.ServiceAccountIssuer, tokenIssuers []config.TokenIssuer, logger *slog.Logger,
+) (set VerifierSet, _ error) {
 	if signIn != nil {
 		verifier, err := NewVerifier(signIn, logger)
 		if err != nil {
@@ -33,6 +35,19 @@ func NewVerifierSet(signIn *config.OIDC, issuers []config.ServiceAccountIssuer, 
 			return nil, fmt.Errorf("service_account_issuers[%d]: the issuer %q is configured twice", index, verifier.settings.Issuer)
 		}
 		set = append(set, verifier)
+	}
+	for index, issuer := range tokenIssuers {
+		verifier, err := newTokenIssuerVerifier(issuer, logger)
+		if err != nil {
+			return nil, fmt.Errorf("token_issuers[%d].ca_file: %w", index, err)
+		}
+		if set.findIssuer(issuer.Issuer) >= 0 {
+			return nil, fmt.Errorf("token_issuers[%d]: the issuer %q is configured twice", index, issuer.Issuer)
+		}
+		set = append(set, verifier)
+	}
+	if signIn != nil && signIn.SharesCertificateGroups {
+		set[0].mapClaims = refuseForeignGroups(tokenIssuers)
 	}
 	return set, nil
 }
@@ -52,7 +67,7 @@ func (s VerifierSet) VerifyToken(ctx context.Context, token string) (*wire.Calle
 	// Google can omit the scheme.
 	index := max(s.findIssuer(issuer), s.findIssuer("https://"+issuer))
 	if index < 0 && issuer != "" {
-		return nil, newRefusal(fmt.Sprintf("its issuer %s is neither oidc.issuer nor in service_account_issuers", model.Quote(issuer)))
+		return nil, newRefusal(fmt.Sprintf("its issuer %s is not in oidc, token_issuers or service_account_issuers", model.Quote(issuer)))
 	}
 	// Any Verifier explains why a token is malformed.
 	return s[max(index, 0)].VerifyToken(ctx, token)

@@ -45,8 +45,10 @@ func (s *session) getByteCount() int {
 type registry struct {
 	sessions map[uint64]*session
 	// truncated has the time of the next evaluation for each session whose search ended at its limit.
-	truncated               map[*session]model.Time
-	foreignCount, byteCount int
+	truncated map[*session]model.Time
+	byteCount int
+	// permission covers every session of another subject than the caller.
+	permission access.Permission
 }
 
 // listDueSessions returns the truncated sessions whose next evaluation is due at now.
@@ -61,23 +63,43 @@ func (r *registry) listDueSessions(now model.Time) (due []*session) {
 
 // callerRights says which sessions a caller may have.
 type callerRights struct {
-	subject            string
-	canCheckAnySubject bool
+	subject       string
+	otherSubjects access.Permission
+}
+
+// authorizeSession returns the refusal for a session with query, whose subject is not the caller.
+func (r *callerRights) authorizeSession(query *model.Query) *apierror.Error {
+	switch {
+	case r.otherSubjects.IsEmpty():
+		return errForeignSubject
+	case !r.otherSubjects.Covers(model.Pattern{Text: query.Resource}):
+		return access.ErrOutsideScopes
+	default:
+		return nil
+	}
 }
 
 // authorizeCaller judges the caller as a check does. It fails if the
-// caller's credential has ended, or if it has lost the role that one of its sessions needs.
+// caller's credential has ended, or if it has lost the role or the scope that one of its sessions needs.
 func (s *stream) authorizeCaller(ctx context.Context, policy *access.Policy) (rights callerRights, _ *apierror.Error) {
 	caller, failure := s.credentials.IdentifyCaller(ctx)
 	if failure == nil {
 		failure = policy.Authenticate(caller, s.interval)
 		rights = callerRights{
-			subject:            caller.GetSubject(),
-			canCheckAnySubject: policy.IsAuthorized(caller, access.CheckAnySubject, access.Cluster),
+			subject:       caller.GetSubject(),
+			otherSubjects: policy.ResolvePermission(caller, access.CheckAnySubject),
 		}
 	}
-	if failure == nil && s.foreignCount > 0 && !rights.canCheckAnySubject {
-		failure = errForeignSubject
+	if failure != nil || rights.otherSubjects.IsEqual(&s.permission) {
+		return rights, failure
+	}
+	for _, registered := range s.sessions {
+		if registered.isForeign {
+			failure = cmp.Or(failure, rights.authorizeSession(&registered.query))
+		}
+	}
+	if failure == nil {
+		s.permission = rights.otherSubjects
 	}
 	return rights, failure
 }
@@ -133,8 +155,8 @@ func (s *stream) newSession(registration *pb.SessionRegistration, rights callerR
 		return nil, check.Err
 	case check.Quorum:
 		return nil, apierror.NewInvalid("consistency", "CONSISTENCY_QUORUM applies only to checks; expected none")
-	case isForeign && !rights.canCheckAnySubject:
-		return nil, errForeignSubject
+	case isForeign && rights.authorizeSession(&check.Query) != nil:
+		return nil, rights.authorizeSession(&check.Query)
 	}
 	allowedAt := min(model.Time(registration.GetAllowedAtUnixNanos()), s.interval.Latest)
 	return &session{id: registration.GetId(), query: check.Query, isForeign: isForeign, allowedAt: allowedAt, queue: &s.queue}, nil
@@ -157,7 +179,4 @@ func (s *stream) removeAllSessions() {
 func (s *stream) countSession(counted *session, sign int) {
 	s.follower.hub.sessionCount.Add(int64(sign))
 	s.byteCount += sign * counted.getByteCount()
-	if counted.isForeign {
-		s.foreignCount += sign
-	}
 }

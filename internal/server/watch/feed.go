@@ -41,9 +41,9 @@ var feedCaller = &wire.Caller{Subject: "\x00watch", NotBeforeUnixNanos: math.Min
 // Page is the released events between two cursors. It is immutable, and is
 // encoded at most once for each transport.
 type Page struct {
-	eventCount                   int
 	start, end                   queries.Cursor
 	EncodeProtobuf, EncodeAsLine func() ([]byte, error)
+	events                       []*pb.WatchEvent
 	// revocations are the events that can end an allow.
 	revocations []*pb.WatchEvent
 	// heartbeat is the same page without events. It is nil unless the page is a heartbeat of a feed.
@@ -63,7 +63,7 @@ func NewPage(response *pb.WatchResponse) *Page {
 
 func newEventPage(start, end queries.Cursor, events []*pb.WatchEvent) *Page {
 	page := NewPage(&pb.WatchResponse{Events: events, Cursor: end.String(), ExpiredBefore: end.GetExpiredBefore().ToProto()})
-	page.start, page.end, page.eventCount = start, end, len(events)
+	page.start, page.end, page.events = start, end, events
 	for _, event := range events {
 		if model.CanEndAccess(event.GetChange().GetKind()) {
 			page.revocations = append(page.revocations, event)
@@ -72,13 +72,24 @@ func newEventPage(start, end queries.Cursor, events []*pb.WatchEvent) *Page {
 	return page
 }
 
-// filterEvents returns the part of p that can end an allow of query. It returns nil for an
-// empty part, unless p is a heartbeat or isRequired is set.
-func (p *Page) filterEvents(query model.Query, isRequired bool) *Page {
+// filterEvents returns the part of p that permission covers and, unless query is nil, that can end an
+// allow of query. It returns nil for an empty part, unless p is a heartbeat or isRequired is set.
+func (p *Page) filterEvents(query *model.Query, permission *access.Permission, isRequired bool) *Page {
+	candidates := p.revocations
+	if query == nil && permission.IsUnlimited {
+		return p
+	} else if query == nil {
+		candidates = p.events
+	}
 	var events []*pb.WatchEvent
-	for _, event := range p.revocations {
-		if model.CanEndAllow(event.GetChange(), query) {
+	for _, event := range candidates {
+		switch change := event.GetChange(); {
+		case query != nil && !model.CanEndAllow(change, *query):
+		case permission.CoversChange(change):
 			events = append(events, event)
+		case change.GetResource() == "" && model.CanEndAccess(change.GetKind()):
+			// The watcher must check again, but may not learn of whom or of what the change is.
+			events = append(events, &pb.WatchEvent{Index: event.Index, Change: &pb.Change{Kind: change.Kind, Cascades: true}})
 		}
 	}
 	if len(events) == 0 && !isRequired {
@@ -90,7 +101,7 @@ func (p *Page) filterEvents(query model.Query, isRequired bool) *Page {
 func removeOldPages(pages []*Page) []*Page {
 	eventCount := 0
 	for index, page := range slices.Backward(pages) {
-		eventCount += page.eventCount
+		eventCount += len(page.events)
 		if count := len(pages) - index; count > maxFeedPageCount || count > minFeedPageCount && eventCount > maxFeedEventCount {
 			return pages[index+1:]
 		}
@@ -122,16 +133,13 @@ func (f *feedState) findPage(start queries.Cursor) *Page {
 	return nil
 }
 
-// authorizeCaller judges a credential as a read does: by the floor if there is no clock.
-func (f *feedState) authorizeCaller(caller *wire.Caller) *apierror.Error {
+// authenticateCaller judges a credential as a read does: by the floor if there is no clock.
+func (f *feedState) authenticateCaller(caller *wire.Caller) *apierror.Error {
 	failure := f.access.AuthenticateByFloor(caller, f.interval.Earliest)
 	if failure == nil && f.interval.Latest != model.MaxTime {
 		failure = f.access.AuthenticateByFloor(caller, f.interval.Latest)
 	}
-	if failure != nil {
-		return failure
-	}
-	return f.access.Authorize(caller, access.WatchChanges, access.Cluster)
+	return failure
 }
 
 // feed reads released changes once for all watchers of a replica. It never waits for one.

@@ -2,6 +2,7 @@
 package watch
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"polaris.example/grantd/internal/server/authn"
 	"polaris.example/grantd/internal/state/access"
 	"polaris.example/grantd/internal/state/queries"
+	"polaris.example/grantd/internal/wire"
 )
 
 const (
@@ -35,6 +37,8 @@ type watcher struct {
 	// filter is nil for a watcher of all events.
 	filter   *model.Query
 	wakeCost time.Duration
+	// permission is that of the last authorization.
+	permission access.Permission
 }
 
 // Watch sends the pages from the cursor of request on. ctx holds its admission.Request. It returns only with an error.
@@ -126,11 +130,31 @@ func (w *watcher) sendNextPage(ctx context.Context, latest *feedState) (isCurren
 	return false, w.sendStoredPage(ctx, func(queries.Cursor) queries.Cursor { return latest.pages[index].end })
 }
 
+// authorizeCaller ends a watch whose caller has lost a scope, because the watch would silently omit the revocations in it.
+func (w *watcher) authorizeCaller(policy *access.Policy, caller *wire.Caller) *apierror.Error {
+	previous := w.permission
+	w.permission = policy.ResolvePermission(caller, access.WatchChanges)
+	switch {
+	case w.permission.IsUnlimited:
+		return nil
+	case w.filter != nil:
+		return policy.Authorize(caller, access.WatchChanges, model.Pattern{Text: w.filter.Resource})
+	case previous.IsUnlimited || w.permission.IsEmpty():
+		return policy.Authorize(caller, access.WatchChanges, access.Cluster)
+	}
+	for _, scope := range previous.Patterns {
+		if !slices.Contains(w.permission.Patterns, scope) && !w.permission.Covers(scope) {
+			return policy.Authorize(caller, access.WatchChanges, scope)
+		}
+	}
+	return nil
+}
+
 // sendPage authorizes by the latest state, however old page is.
 func (w *watcher) sendPage(ctx context.Context, latest *feedState, page *Page) error {
 	caller, failure := w.credentials.IdentifyCaller(ctx)
 	if failure == nil {
-		failure = latest.authorizeCaller(caller)
+		failure = cmp.Or(latest.authenticateCaller(caller), w.authorizeCaller(latest.access, caller))
 	}
 	if failure == nil && latest.interval.Latest == model.MaxTime {
 		failure = w.hub.CheckValidityWithoutClock(caller)
@@ -140,8 +164,8 @@ func (w *watcher) sendPage(ctx context.Context, latest *feedState, page *Page) e
 	}
 	w.cursor = page.end
 	// An idle watcher's page has no length, and is its heartbeat.
-	if w.filter != nil && page.start != page.end {
-		if page = page.filterEvents(*w.filter, false); page == nil {
+	if page.start != page.end {
+		if page = page.filterEvents(w.filter, &w.permission, false); page == nil {
 			return nil
 		}
 	}
@@ -170,7 +194,7 @@ func (w *watcher) sendStoredPage(ctx context.Context, selectLimit func(end queri
 	var page *Page
 	var byteCount int
 	err := w.hub.ReadForCaller(ctx, caller, func(reader *queries.Reader, _ model.Interval) error {
-		if failure := reader.GetSummary().Access.Authorize(caller, access.WatchChanges, access.Cluster); failure != nil {
+		if failure := w.authorizeCaller(reader.GetSummary().Access, caller); failure != nil {
 			return failure
 		}
 		limit := selectLimit(queries.GetEndCursor(reader.GetSummary()))
@@ -185,8 +209,5 @@ func (w *watcher) sendStoredPage(ctx context.Context, selectLimit func(end queri
 		return err
 	}
 	w.cursor = page.end
-	if w.filter != nil {
-		page = page.filterEvents(*w.filter, true)
-	}
-	return w.send(page)
+	return w.send(page.filterEvents(w.filter, &w.permission, true))
 }

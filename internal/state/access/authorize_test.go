@@ -15,10 +15,14 @@ func TestVerbPermitsOnlyItsRolesScopesAndNodes(t *testing.T) {
 	policy, scopes := access.NewPolicy(), []*pb.RoleScope{{Resource: "docs/**"}}
 	var callers []*wire.Caller
 	for role := access.RoleAdmin; role <= access.RoleProvisioner; role++ {
-		policy.AddRole(access.Principal{Name: role.String()}, role, scopes)
+		if policy.AddRole(access.Principal{Name: role.String()}, role, nil); role.IsScoped() {
+			policy.AddRole(access.Principal{Name: role.String()}, role, scopes)
+		}
 		callers = append(callers, &wire.Caller{Subject: role.String()})
 	}
 	policy.AddRole(access.Principal{Name: "security", IsGroup: true}, access.RoleAuditor, nil)
+	policy.AddRole(access.Principal{Name: "tenant"}, access.RoleAuditor, scopes)
+	callers = append(callers, &wire.Caller{Subject: "tenant"})
 	policy.SetRecoveryCertificate("7", "recovery")
 	callers = append(callers, &wire.Caller{Subject: "member", Groups: []string{"security"}}, &wire.Caller{Subject: "security"},
 		&wire.Caller{Subject: "node", IsNode: true}, &wire.Caller{Subject: "recovery", CertificateSerial: "7"})
@@ -33,7 +37,7 @@ func TestVerbPermitsOnlyItsRolesScopesAndNodes(t *testing.T) {
 		"nodes":                {access.ReportNodeKeys, access.Cluster, "admin node recovery"},
 		"within the scope":     {access.ManageResource, model.NewPattern("docs/a/**"), "admin issuer recovery"},
 		"wider than the scope": {access.ManageResource, model.NewPattern("*/a"), "admin recovery"},
-		"role or scope":        {access.ReadGrant, model.NewPattern("docs/a"), "admin auditor issuer member recovery"},
+		"role or scope":        {access.ReadGrant, model.NewPattern("docs/a"), "admin auditor issuer tenant member recovery"},
 	} {
 		var subjects []string
 		for _, caller := range callers {

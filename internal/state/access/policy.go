@@ -17,7 +17,8 @@ var ErrQuarantined = apierror.New(apierror.Recovering,
 
 // Policy says who may call. It is immutable once it is part of a published Summary.
 type Policy struct {
-	Tokens TokenRevocations
+	Tokens      TokenRevocations
+	TenantNames TenantNames
 	// The role maps have no empty sets. At least one subject that is not suspended is an admin.
 	rolesBySubject, rolesByGroup      shardedMap[string, roleSet]
 	revokedSerials, suspendedSubjects shardedMap[string, bool]
@@ -31,7 +32,7 @@ type Policy struct {
 	// reusesByLowercase has the reuses that apply to every spelling.
 	reusesByLowercase shardedMap[string, Reuse]
 	hasAnyCaseReuses  bool
-	// scopes has an entry for each binding of a scoped role. Its slices are replaced, never modified.
+	// scopes has an entry for each binding with scopes. Its slices are replaced, never modified.
 	scopes shardedMap[binding, []*pb.RoleScope]
 	// hasQualifiedSerials is true if revokedSerials has a result of QualifySerialNumber.
 	hasQualifiedSerials bool

@@ -17,9 +17,9 @@ type Role uint8
 const (
 	// RoleAdmin issues root grants, revokes anything and operates the cluster. It implies the other roles.
 	RoleAdmin Role = iota
-	// RoleAuditor reads everything.
+	// RoleAuditor reads everything, or what is within its scopes.
 	RoleAuditor
-	// RoleChecker checks any subject.
+	// RoleChecker checks any subject, on all resources or within its scopes.
 	RoleChecker
 	// RoleIssuer issues, renews and revokes grants and entitlements within its scopes.
 	RoleIssuer
@@ -35,8 +35,11 @@ var roleNames = []string{"admin", "auditor", "checker", "issuer", "agent", "prov
 // String returns the role's name in the API.
 func (r Role) String() string { return roleNames[r] }
 
-// IsScoped reports whether a binding of the role has scopes.
+// IsScoped reports whether every binding of the role has scopes.
 func (r Role) IsScoped() bool { return r == RoleIssuer || r == RoleAgent }
+
+// HasOptionalScopes reports whether a binding of the role has scopes or else applies to all resources.
+func (r Role) HasOptionalScopes() bool { return r == RoleChecker || r == RoleAuditor }
 
 // ParseRole is the inverse of String.
 func ParseRole(name string) (Role, *apierror.Error) {
@@ -47,10 +50,12 @@ func ParseRole(name string) (Role, *apierror.Error) {
 	return Role(position), nil
 }
 
-// roleSet has one bit for each Role.
-type roleSet uint8
+// roleSet has one bit for each Role. A binding with optional scopes sets the result of getScopedBit instead, which no Verb has.
+type roleSet uint16
 
-func (s roleSet) contains(role Role) bool { return s&(1<<role) != 0 }
+func getScopedBit(role Role) roleSet { return 1 << (8 + role) }
+
+func (s roleSet) contains(role Role) bool { return s&(1<<role|getScopedBit(role)) != 0 }
 
 func (s roleSet) listNames() (names []string) {
 	for role, name := range roleNames {
@@ -99,7 +104,29 @@ func (p *Policy) ListBindings(subject string) (bindings []*pb.RoleBinding) {
 }
 
 // ListRoleNames returns the roles that caller has itself or through the groups of its credential.
-func (p *Policy) ListRoleNames(caller *wire.Caller) []string {
+func (p *Policy) ListRoleNames(caller *wire.Caller) []string { return p.getRoles(caller).listNames() }
+
+// ListScopedRoles returns those roles of caller that apply only within scopes, each with the scopes of caller and its groups.
+func (p *Policy) ListScopedRoles(caller *wire.Caller) (bindings []*pb.RoleBinding) {
+	roles := p.getRoles(caller)
+	for role := range Role(len(roleNames)) {
+		if roles.contains(role) && (role.IsScoped() || roles&(1<<role) == 0) {
+			scoped := &pb.RoleBinding{Role: role.String()}
+			for _, scope := range p.walkScopes(caller, role) {
+				scoped.Scopes = append(scoped.Scopes, scope)
+			}
+			bindings = append(bindings, scoped)
+		}
+	}
+	return bindings
+}
+
+// HasUnscopedBinding reports whether principal itself has role on all resources.
+func (p *Policy) HasUnscopedBinding(principal Principal, role Role) bool {
+	return !role.IsScoped() && getRoleMap(p, principal).getValue(principal.Name)&(1<<role) != 0
+}
+
+func (p *Policy) getRoles(caller *wire.Caller) roleSet {
 	roles := p.rolesBySubject.getValue(caller.GetSubject())
 	for _, group := range caller.GetGroups() {
 		roles |= p.rolesByGroup.getValue(group)
@@ -107,5 +134,5 @@ func (p *Policy) ListRoleNames(caller *wire.Caller) []string {
 	if p.IsRecoveryCaller(caller) {
 		roles |= 1 << RoleAdmin
 	}
-	return roles.listNames()
+	return roles
 }

@@ -1,6 +1,8 @@
 package access
 
 import (
+	"iter"
+
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/wire"
@@ -20,16 +22,38 @@ func (p *Policy) GetScopes(principal Principal, role Role) []*pb.RoleScope {
 // FindScope returns, among the scopes of caller and its groups that cover all of pattern,
 // the one with the longest max_ttl, and its principal. The scope is nil if there is none.
 func (p *Policy) FindScope(caller *wire.Caller, role Role, pattern model.Pattern) (best *pb.RoleScope, bestPrincipal Principal) {
-	searchPrincipal := func(principal Principal) {
-		for _, scope := range p.GetScopes(principal, role) {
-			if (best == nil || scope.MaxTtl.AsDuration() > best.MaxTtl.AsDuration()) && model.NewPattern(scope.Resource).Covers(pattern) {
-				best, bestPrincipal = scope, principal
+	for principal, scope := range p.walkScopes(caller, role) {
+		if (best == nil || scope.MaxTtl.AsDuration() > best.MaxTtl.AsDuration()) && model.NewPattern(scope.Resource).Covers(pattern) {
+			best, bestPrincipal = scope, principal
+		}
+	}
+	return best, bestPrincipal
+}
+
+// walkScopes yields the scopes with which caller, and then each of its groups, has role.
+func (p *Policy) walkScopes(caller *wire.Caller, role Role) iter.Seq2[Principal, *pb.RoleScope] {
+	return func(yield func(Principal, *pb.RoleScope) bool) {
+		for index := -1; index < len(caller.GetGroups()); index++ {
+			principal := Principal{Name: caller.GetSubject()}
+			if index >= 0 {
+				principal = Principal{Name: caller.Groups[index], IsGroup: true}
+			}
+			for _, scope := range p.GetScopes(principal, role) {
+				if !yield(principal, scope) {
+					return
+				}
 			}
 		}
 	}
-	searchPrincipal(Principal{Name: caller.GetSubject()})
-	for _, group := range caller.GetGroups() {
-		searchPrincipal(Principal{Name: group, IsGroup: true})
+}
+
+// setScopes replaces the scopes of key, and removes it if there are none.
+func (p *Policy) setScopes(key binding, scopes []*pb.RoleScope) {
+	p.TenantNames.countScopes(p.scopes.getValue(key), -1)
+	p.TenantNames.countScopes(scopes, 1)
+	if len(scopes) == 0 {
+		p.scopes.deleteKey(key)
+	} else {
+		p.scopes.setValue(key, scopes)
 	}
-	return best, bestPrincipal
 }

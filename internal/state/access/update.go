@@ -18,6 +18,7 @@ func (p *Policy) Clone() *Policy {
 	clone.rolesBySubject.markShared()
 	clone.rolesByGroup.markShared()
 	clone.scopes.markShared()
+	clone.TenantNames.scopeCountsByPrefix.markShared()
 	clone.revokedSerials.markShared()
 	clone.suspendedSubjects.markShared()
 	clone.suspendedSpellings.markShared()
@@ -30,34 +31,36 @@ func (p *Policy) Clone() *Policy {
 	return &clone
 }
 
-func (p *Policy) getRoleMap(principal Principal) *shardedMap[string, roleSet] {
+func getRoleMap(p *Policy, principal Principal) *shardedMap[string, roleSet] {
 	if principal.IsGroup {
 		return &p.rolesByGroup
 	}
 	return &p.rolesBySubject
 }
 
-// AddRole gives role to principal. scopes replaces those of a scoped role.
+// AddRole gives role to principal. scopes replaces those of its binding.
 func (p *Policy) AddRole(principal Principal, role Role, scopes []*pb.RoleScope) {
-	roles := p.getRoleMap(principal)
-	roles.setValue(principal.Name, roles.getValue(principal.Name)|1<<role)
-	p.indexSpelling(principal)
-	if role.IsScoped() {
-		p.scopes.setValue(binding{principal, role.String()}, scopes)
+	roles := getRoleMap(p, principal)
+	added := roleSet(1 << role)
+	if role.HasOptionalScopes() && len(scopes) > 0 {
+		added = getScopedBit(role)
 	}
+	roles.setValue(principal.Name, roles.getValue(principal.Name)&^(1<<role|getScopedBit(role))|added)
+	p.indexSpelling(principal)
+	p.setScopes(binding{principal, role.String()}, scopes)
 }
 
 // RemoveRole takes role from principal, and reports whether principal had it.
 func (p *Policy) RemoveRole(principal Principal, role Role) bool {
-	roles := p.getRoleMap(principal)
+	roles := getRoleMap(p, principal)
 	previous := roles.getValue(principal.Name)
-	if remaining := previous &^ (1 << role); remaining == 0 {
+	if remaining := previous &^ (1<<role | getScopedBit(role)); remaining == 0 {
 		roles.deleteKey(principal.Name)
 	} else {
 		roles.setValue(principal.Name, remaining)
 	}
 	p.indexSpelling(principal)
-	p.scopes.deleteKey(binding{principal, role.String()})
+	p.setScopes(binding{principal, role.String()}, nil)
 	return previous.contains(role)
 }
 

@@ -7,36 +7,51 @@ package access
 
 // Checks.
 var (
-	CheckAnySubject = newVerb("check another subject", RoleChecker)
-	CheckLocally    = newVerb("answer checks locally", RoleChecker)
-	CopyCheckIndex  = newVerb("copy the check index").addScopedRole(RoleAgent)
-	ExplainAnyCheck = newVerb("explain a check of another subject", RoleChecker, RoleAuditor)
-	WatchChanges    = newVerb("watch changes", RoleChecker, RoleAuditor)
+	CheckAnySubject = newVerb("check another subject", RoleChecker).addScopedRoles(RoleChecker)
+	CheckLocally    = newVerb("answer checks locally", RoleChecker).addScopedRoles(RoleChecker)
+	CopyCheckIndex  = newVerb("copy the check index").addScopedRoles(RoleAgent)
+	ExplainAnyCheck = newVerb("explain a check of another subject", RoleChecker, RoleAuditor).addScopedRoles(RoleChecker, RoleAuditor)
+	WatchChanges    = newVerb("watch changes", RoleChecker, RoleAuditor).
+			addScopedRoles(RoleChecker, RoleAuditor).addNamingRoles(RoleChecker, RoleAuditor)
 )
 
 // Reads. Every caller may also read its own records.
 var (
-	ReadAnyRecord           = newVerb("read the records of other subjects", RoleAuditor)
-	ReadGrant               = newVerb("read a grant of another subject", RoleAuditor).addScopedRole(RoleIssuer)
-	ListAnyGrants           = newVerb("list the grants of other subjects", RoleAuditor)
-	ListIssuedGrants        = newVerb("list the grants in its scopes", RoleIssuer)
+	ReadAnyRecord   = newVerb("read the records of other subjects", RoleAuditor).addScopedRoles(RoleAuditor)
+	ReadGrant       = newVerb("read a grant of another subject", RoleAuditor).addScopedRoles(RoleIssuer, RoleAuditor)
+	ListAnyGrants   = newVerb("list the grants of other subjects", RoleAuditor)
+	ReadTenantNames = newVerb(
+		"list the groups and action sets of a tenant",
+		RoleAuditor,
+	).addNamingRoles(
+		RoleIssuer,
+		RoleAuditor,
+		RoleChecker,
+	)
 	ListAnyRoles            = newVerb("list the roles of other subjects", RoleAuditor)
 	ListSuspendedSubjects   = newVerb("list suspended subjects", RoleAuditor)
 	ListRevokedCertificates = newVerb("list revoked certificates", RoleAuditor)
 	ListAsAnySubject        = newVerb("list what another subject has", RoleAuditor)
-	ListAnyGroups           = newVerb("list groups other than those that it administers", RoleAuditor, RoleIssuer)
-	ListAnyMemberships      = newVerb("list the memberships of other subjects and groups", RoleAuditor)
+	ListAnyGroups           = newVerb("list groups other than those that it administers", RoleAuditor, RoleIssuer).addScopedRoles(RoleAuditor)
+	ListAnyMemberships      = newVerb("list the memberships of other subjects and groups", RoleAuditor).addNamingRoles(RoleAuditor)
 	ListFilteredMemberships = newVerb("list the memberships of one subject or group", RoleProvisioner)
-	ListSubjects            = newVerb("list the subjects that have access", RoleAuditor)
-	ListAnyResources        = newVerb("list the resources of another subject", RoleAuditor)
+	ListSubjects            = newVerb("list the subjects that have access", RoleAuditor).addScopedRoles(RoleAuditor)
+	ListAnyResources        = newVerb("list the resources of another subject", RoleAuditor).addScopedRoles(RoleAuditor)
 	ListAnyPeople           = newVerb("list other people", RoleAuditor)
 	ListAnyQuotas           = newVerb("list the quotas of other subjects", RoleAuditor)
-	ListAnyRequests         = newVerb("list all requests", RoleAuditor)
+	ListAnyRequests         = newVerb("list all requests", RoleAuditor).addScopedRoles(RoleAuditor)
 	ReadDirectory           = newVerb("read the directory", RoleProvisioner, RoleAuditor)
-	ReadAnyAuditEvents      = newVerb("read the audit events of other subjects", RoleAuditor)
-	ExportAudit             = newVerb("export the audit log", RoleAuditor)
-	ReadSettings            = newVerb("read a node's settings", RoleAuditor)
-	ReadLastCaller          = newVerb("read the last caller of an authority", RoleAdmin)
+	ReadAnyAuditEvents      = newVerb(
+		"read the audit events of other subjects",
+		RoleAuditor,
+	).addScopedRoles(
+		RoleAuditor,
+	).addNamingRoles(
+		RoleAuditor,
+	)
+	ExportAudit    = newVerb("export the audit log", RoleAuditor)
+	ReadSettings   = newVerb("read a node's settings", RoleAuditor)
+	ReadLastCaller = newVerb("read the last caller of an authority", RoleAdmin)
 )
 
 // Grants and entitlements. Package grants compares a new grant or entitlement with the issuer's scopes and their max_ttl.
@@ -45,14 +60,14 @@ var (
 	CreateEntitlement  = newVerb("create an entitlement", RoleIssuer)
 	UpdateEntitlement  = newVerb("update an entitlement", RoleIssuer)
 	RevokeEntitlement  = newVerb("revoke an entitlement", RoleIssuer)
-	ManageResource     = newVerb("manage the grants and entitlements of a resource").addScopedRole(RoleIssuer)
+	ManageResource     = newVerb("manage the grants and entitlements of a resource").addScopedRoles(RoleIssuer)
 	RevokeAnySubject   = newVerb("revoke the grants of another subject", RoleAdmin)
 	ImportRecords      = newVerb("import", RoleAdmin)
 	DenyAnyRequest     = newVerb("deny a request of which it is no approver", RoleAdmin)
 	CancelAnyRequest   = newVerb("cancel the request of another subject", RoleAdmin)
 	RecordNotification = newVerb("record a notification", RoleAdmin).addNodes()
-	ChangeActionSet    = newVerb("change an action set", RoleAdmin)
-	DeleteActionSet    = newVerb("delete an action set", RoleAdmin)
+	ChangeActionSet    = newVerb("change an action set", RoleAdmin).addNamingRoles(RoleIssuer)
+	DeleteActionSet    = newVerb("delete an action set", RoleAdmin).addNamingRoles(RoleIssuer)
 	MigrateDelegations = newVerb("migrate delegations", RoleAdmin).addNodes()
 )
 
@@ -60,7 +75,7 @@ var (
 var (
 	PutDenyRule     = newVerb("put a deny rule", RoleAdmin)
 	DeleteDenyRule  = newVerb("delete a deny rule", RoleAdmin)
-	ListDenyRules   = newVerb("list deny rules", RoleAuditor, RoleChecker, RoleIssuer)
+	ListDenyRules   = newVerb("list deny rules", RoleAuditor, RoleChecker).addScopedRoles(RoleAuditor, RoleChecker, RoleIssuer)
 	PutCondition    = newVerb("put a condition", RoleAdmin)
 	DeleteCondition = newVerb("delete a condition", RoleAdmin)
 )
@@ -75,10 +90,10 @@ var (
 
 // Groups and people.
 var (
-	CreateGroup          = newVerb("create a group", RoleAdmin, RoleProvisioner)
-	DeleteAnyGroup       = newVerb("delete a group", RoleAdmin)
+	CreateGroup          = newVerb("create a group", RoleAdmin, RoleProvisioner).addNamingRoles(RoleIssuer)
+	DeleteAnyGroup       = newVerb("delete a group", RoleAdmin).addNamingRoles(RoleIssuer)
 	DeleteOwnGroup       = newVerb("delete a group that it administers", RoleProvisioner)
-	AdministerAnyGroup   = newVerb("administer every group", RoleAdmin)
+	AdministerAnyGroup   = newVerb("administer every group", RoleAdmin).addNamingRoles(RoleIssuer)
 	CreateGroupForOthers = newVerb("appoint another administrator of a group", RoleAdmin)
 	AddGroupAdmin        = newVerb("appoint an administrator of a group", RoleAdmin)
 	RemoveGroupAdmin     = newVerb("remove an administrator of a group", RoleAdmin)

@@ -8,6 +8,7 @@ import (
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/state/access"
 	"polaris.example/grantd/internal/state/audit"
 	"polaris.example/grantd/internal/wire"
 )
@@ -35,6 +36,8 @@ type Query struct {
 	PageSize int
 	// IsRestricted is true for a caller that is not an auditor. Subject is then its own.
 	IsRestricted bool
+	// Scope is nil unless the caller is an auditor with scopes.
+	Scope *access.Permission
 	// MinIndex excludes the records of earlier log entries.
 	MinIndex uint64
 }
@@ -186,6 +189,11 @@ func (s *search) searchEvent(record *pb.AuditRecord, event loggedEvent) bool {
 	if s.matchBudget.isExhausted() {
 		return false
 	}
+	if s.Scope != nil {
+		if event.AuditEvent = limitEvent(event.AuditEvent, s.Scope); event.AuditEvent == nil {
+			return true
+		}
+	}
 	candidate := s.classifyEvent(event)
 	if !s.matchesEvent(candidate) {
 		return true
@@ -266,6 +274,12 @@ func (s *search) newMatch(record *pb.AuditRecord, event searchedEvent) *pb.Audit
 		Caller: event.caller, Event: event.AuditEvent, ByCascade: event.cause != nil, ThroughGroup: event.throughGroup,
 	}
 	match.Operation, match.Reason = audit.DescribeWrite(event.Write)
+	if s.Scope != nil {
+		match.Caller = &pb.AuditCaller{Subject: event.caller.GetSubject()}
+		if match.ByCascade {
+			match.Event, match.Reason = &pb.AuditEvent{Change: event.Change}, ""
+		}
+	}
 	if s.IsRestricted && event.caller.GetSubject() != s.Subject {
 		match.Caller = &pb.AuditCaller{Subject: event.caller.GetSubject()}
 		if match.ByCascade || event.isInherited {

@@ -150,3 +150,8 @@ func (e *Context) Authorize(verb *access.Verb, resource model.Pattern) *apierror
 func (e *Context) IsAuthorized(verb *access.Verb, resource model.Pattern) bool {
 	return e.Summary.Access.IsAuthorized(e.Caller, verb, resource)
 }
+
+// AuthorizeForName is Authorize for the stored group or the action set with name.
+func (e *Context) AuthorizeForName(verb *access.Verb, name string) *apierror.Error {
+	return e.Summary.Access.AuthorizeForName(e.Caller, verb, name)
+}

@@ -48,6 +48,7 @@ func (r *Reader) ListRoles(caller *wire.Caller, request *pb.ListRolesRequest) (*
 func (r *Reader) WhoAmI(caller *wire.Caller, _ *pb.WhoAmIRequest) (*pb.WhoAmIResponse, error) {
 	return &pb.WhoAmIResponse{
 		Subject: caller.GetSubject(), Groups: caller.GetGroups(), Roles: r.summary.Access.ListRoleNames(caller),
+		ScopedRoles:         r.summary.Access.ListScopedRoles(caller),
 		CertificateSerial:   caller.GetCertificateSerial(),
 		CredentialExpiresAt: model.Time(caller.GetNotAfterUnixNanos()).ToProto(), TimeFloor: r.summary.Floor.ToProto(),
 	}, r.finishQuery(0, nil)

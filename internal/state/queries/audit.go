@@ -80,7 +80,15 @@ func parseAuditQuery(request *pb.QueryAuditRequest) (auditlog.Query, *apierror.E
 
 func newAuditQuery(policy *access.Policy, caller *wire.Caller, request *pb.QueryAuditRequest) (auditlog.Query, *apierror.Error) {
 	query, failure := parseAuditQuery(request)
-	query.IsRestricted = !policy.IsAuthorized(caller, access.ReadAnyAuditEvents, access.Cluster)
+	permission := policy.ResolvePermission(caller, access.ReadAnyAuditEvents)
+	query.IsRestricted = permission.IsEmpty() || !permission.IsUnlimited && query.Subject == caller.GetSubject()
+	if !query.IsRestricted && !permission.IsUnlimited {
+		query.Scope = &permission
+		if request.GetIncludeInherited() {
+			failure = cmp.Or(failure, apierror.NewForField(apierror.PermissionDenied, includeInheritedField,
+				"reads the memberships of all tenants, so it requires the auditor role without scopes"))
+		}
+	}
 	if query.IsRestricted {
 		// After a restore has lowered the floor, a former user's record can have a later time than the reuse.
 		query.MinIndex = policy.GetReuse(caller.GetSubject()).Index + 1

@@ -13,14 +13,16 @@ import (
 	"polaris.example/grantd/internal/wire"
 )
 
-// ListDenyRules returns one page of the deny rules that have not expired, sorted by name.
+// ListDenyRules returns one page of the deny rules that have not expired and concern the caller's scopes, sorted by name.
 func (r *Reader) ListDenyRules(caller *wire.Caller, request *pb.ListDenyRulesRequest) (*pb.ListDenyRulesResponse, error) {
 	result, refusal := newPage[*pb.DenyRule](request.GetPageSize())
-	if refusal = cmp.Or(refusal, r.summary.Access.Authorize(caller, access.ListDenyRules, access.Cluster)); refusal != nil {
+	if refusal = cmp.Or(refusal, r.summary.Access.AuthorizeAnywhere(caller, access.ListDenyRules)); refusal != nil {
 		return nil, r.finishQuery(0, refusal)
 	}
+	permission := r.summary.Access.ResolvePermission(caller, access.ListDenyRules)
 	for _, rule := range r.summary.ListDenyRules() {
-		if isNameSelected(rule.Name, request) && !result.addCandidate(rule, rule.Name, !r.summary.HasDenyRuleExpired(rule)) {
+		if isNameSelected(rule.Name, request) && permission.Intersects(model.NewPattern(rule.Resource)) &&
+			!result.addCandidate(rule, rule.Name, !r.summary.HasDenyRuleExpired(rule)) {
 			break
 		}
 	}

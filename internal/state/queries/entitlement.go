@@ -8,6 +8,7 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/state/access"
 	"polaris.example/grantd/internal/state/entity"
 	"polaris.example/grantd/internal/state/metering"
 	"polaris.example/grantd/internal/wire"
@@ -46,7 +47,8 @@ func (r *Reader) ListEntitlements(caller *wire.Caller, request *pb.ListEntitleme
 		pageBytes += match.SizeVT()
 		source := entity.Entitlement{Entitlement: match}
 		author := &wire.Caller{Subject: source.ResolveAuthor().GetSubject(), Groups: match.Issuer.GetGroups()}
-		if match.Issuer != nil && (r.summary.Access.IsSuspendedInAnyCase(author.Subject) || !r.visibility.coversParts(author, source)) {
+		if match.Issuer != nil &&
+			(r.summary.Access.IsSuspendedInAnyCase(author.Subject) || !r.visibility.coversParts(author, access.ManageResource, source)) {
 			response.Refusals[match.Name] = fmt.Sprintf("entitlement was defined by %q, which may no longer issue it", author.Subject)
 		}
 	}

@@ -67,18 +67,18 @@ func newExplainer(r *Reader, caller *wire.Caller, query model.Query, interval mo
 	return &explainer{r, caller, query, interval, r.view.Graph.OpenSnapshot(r.summary.GetHorizon(), interval)}
 }
 
-func authorizeExplanation(r *Reader, caller *wire.Caller, subject string) *apierror.Error {
-	if subject == caller.GetSubject() {
+func authorizeExplanation(r *Reader, caller *wire.Caller, query model.Query) *apierror.Error {
+	if query.Subject == caller.GetSubject() {
 		return nil
 	}
-	return r.summary.Access.Authorize(caller, access.ExplainAnyCheck, access.Cluster)
+	return r.summary.Access.Authorize(caller, access.ExplainAnyCheck, model.Pattern{Text: query.Resource})
 }
 
 // ExplainCheck decides a check and lists the grants of the subject and its groups that cover
 // its path. An auditor sees their whole chains, and others only what they may read.
 func (r *Reader) ExplainCheck(caller *wire.Caller, request *pb.CheckRequest, interval model.Interval) (*pb.ExplainResponse, error) {
 	query, refusal := model.NewQuery(request)
-	if refusal = cmp.Or(refusal, authorizeExplanation(r, caller, query.Subject)); refusal != nil {
+	if refusal = cmp.Or(refusal, authorizeExplanation(r, caller, query)); refusal != nil {
 		return nil, r.finishQuery(0, refusal)
 	}
 	e := newExplainer(r, caller, query, interval)
@@ -92,7 +92,7 @@ func (r *Reader) ExplainCheck(caller *wire.Caller, request *pb.CheckRequest, int
 		response.Candidates = append(response.Candidates, restrictCandidate(e.explainCandidate(c), rules, rulesStartAt))
 	}
 	// A subject without a grant on the path learns nothing of its rules.
-	if len(candidates) > 0 || r.summary.Access.IsAuthorized(caller, access.ListDenyRules, access.Cluster) {
+	if len(candidates) > 0 || r.summary.Access.IsAuthorized(caller, access.ListDenyRules, model.Pattern{Text: query.Resource}) {
 		response.DenyRules = rules
 	}
 	if decision.Reason == pb.Reason_ALLOWED {

@@ -9,6 +9,7 @@ import (
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/state/access"
 	"polaris.example/grantd/internal/state/entity"
 	"polaris.example/grantd/internal/state/keyspace"
 	"polaris.example/grantd/internal/state/validation"
@@ -28,10 +29,12 @@ func (r *Reader) ListGroups(caller *wire.Caller, request *pb.ListGroupsRequest) 
 	if refusal = cmp.Or(refusal, denial); refusal != nil {
 		return nil, r.finishQuery(0, refusal)
 	}
-	skippedCount := 0
+	skippedCount, names := 0, r.summary.Access.ResolvePermission(caller, access.ReadTenantNames)
 	r.view.Groups.ScanGroups(request.GetGroup(), request.GetPageToken(), func(group *pb.Group) bool {
 		// A page token is the name of a candidate, so a group of others must not become one.
-		if administrator != nil && !r.view.Groups.IsListedAdministrator(administrator, group) {
+		isHidden := !r.summary.Access.TenantNames.CanListName(&names, group.Name, group.BelongsToTenant) &&
+			!r.view.Groups.IsListedAdministrator(caller, group)
+		if isHidden || administrator != nil && !r.view.Groups.IsListedAdministrator(administrator, group) {
 			skippedCount++
 			return skippedCount <= maxSearchedGroupCount
 		}

@@ -36,7 +36,7 @@ func listSubjects(
 	if refusal := cmp.Or(
 		model.ValidateResourcePath("resource", query.Resource),
 		validateLookupAction(query.Action, request.GetAllGrants()),
-		r.summary.Access.Authorize(caller, access.ListSubjects, access.Cluster),
+		r.summary.Access.Authorize(caller, access.ListSubjects, model.Pattern{Text: query.Resource}),
 	); refusal != nil {
 		return nil, r.finishQuery(0, refusal)
 	}
@@ -135,18 +135,28 @@ func (r *Reader) ListResources(
 	return runLookup(r, caller, request, interval, listResources)
 }
 
+// resolveWithin returns the pattern that request is about. The default is the scope of an auditor that has exactly one.
+func resolveWithin(r *Reader, caller *wire.Caller, request *pb.ListResourcesRequest) string {
+	if request.GetWithin() == "" && request.GetSubject() != caller.GetSubject() {
+		if scopes := r.summary.Access.ResolvePermission(caller, access.ListAnyResources).Patterns; len(scopes) == 1 {
+			return scopes[0].Text
+		}
+	}
+	return cmp.Or(request.GetWithin(), model.AllResources)
+}
+
 func listResources(
 	r *Reader, caller *wire.Caller, request *pb.ListResourcesRequest, interval model.Interval,
 ) (*pb.ListResourcesResponse, error) {
 	subject := request.GetSubject()
 	action := request.GetAction()
-	within := cmp.Or(request.GetWithin(), model.AllResources)
+	within := resolveWithin(r, caller, request)
 	refusal := cmp.Or(
 		model.ValidateSubject("subject", subject), validateLookupAction(action, request.GetAllGrants()),
 		model.ValidateResourcePattern("within", within), model.ValidateSegmentWildcards("within", within),
 	)
 	if subject != caller.GetSubject() {
-		refusal = cmp.Or(refusal, r.summary.Access.Authorize(caller, access.ListAnyResources, access.Cluster))
+		refusal = cmp.Or(refusal, r.summary.Access.Authorize(caller, access.ListAnyResources, model.NewPattern(within)))
 	}
 	if refusal != nil {
 		return nil, r.finishQuery(0, refusal)
@@ -227,7 +237,7 @@ func listActions(
 	pageSize, refusal := resolvePageSize(request.GetPageSize())
 	if refusal = cmp.Or(
 		refusal, model.ValidateSubject("subject", query.Subject), model.ValidateResourcePath("resource", query.Resource),
-		contextFailure, authorizeExplanation(r, caller, query.Subject),
+		contextFailure, authorizeExplanation(r, caller, query),
 	); refusal != nil {
 		return nil, r.finishQuery(0, refusal)
 	}

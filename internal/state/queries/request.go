@@ -48,7 +48,7 @@ func (r *Reader) ListRequests(caller *wire.Caller, request *pb.ListRequestsReque
 		after, refusal = validation.ParseRequestID("page_token", request.GetPageToken())
 	}
 	if request.GetScope() == pb.ListRequestsRequest_ALL {
-		refusal = cmp.Or(refusal, r.summary.Access.Authorize(caller, access.ListAnyRequests, access.Cluster))
+		refusal = cmp.Or(refusal, r.summary.Access.AuthorizeAnywhere(caller, access.ListAnyRequests))
 		if request.GetSubject() != "" {
 			refusal = apierror.NewInvalid("subject", "cannot be combined with the scope ALL")
 		}
@@ -88,7 +88,7 @@ func (r *Reader) selectRequests(
 					!r.view.Requests.MayBeSamePerson(q.Requester, caller) && !r.view.Requests.IsApprovedByPerson(q, caller)
 			}
 	case pb.ListRequestsRequest_ALL:
-		return r.view.Requests.WalkIDs(after), func(entity.Request) bool { return true }
+		return r.view.Requests.WalkIDs(after), func(q entity.Request) bool { return r.view.Requests.IsAuditorOf(caller, q) }
 	default:
 		ended := keyspace.GetLastEndedBucket(floor.Add(-model.RetryWindow))
 		return r.view.Listings.MergeListing(

@@ -22,6 +22,12 @@ func (v visibilityRules) isAuditor(caller *wire.Caller) bool {
 	return v.summary.Access.IsAuthorized(caller, access.ReadAnyRecord, access.Cluster)
 }
 
+// hasPermission reports whether caller may use verb anywhere.
+func (v visibilityRules) hasPermission(caller *wire.Caller, verb *access.Verb) bool {
+	permission := v.summary.Access.ResolvePermission(caller, verb)
+	return !permission.IsEmpty()
+}
+
 // resolveListedCaller returns the caller that a list is about: caller itself, or for an auditor
 // the subject in the request's field. The groups of that subject's credentials are unknown.
 func (v visibilityRules) resolveListedCaller(caller *wire.Caller, field, subject string) (*wire.Caller, *apierror.Error) {
@@ -49,8 +55,8 @@ func (v visibilityRules) authorizeFilter(caller *wire.Caller, request *pb.ListGr
 		return filter, refusal
 	case v.isAuditor(caller), filter.subject == caller.GetSubject():
 	case request.GetGroup() != "" && v.canSeeGroupGrants(caller, request.GetGroup()):
-	case v.summary.Access.IsAuthorized(caller, access.ListIssuedGrants, access.Cluster) && !request.GetIncludeInherited():
-		// An issuer may not read memberships, which inherited grants would reveal.
+	case v.hasPermission(caller, access.ReadGrant) && !request.GetIncludeInherited():
+		// An issuer or a scoped auditor may not read all memberships, which inherited grants would reveal.
 		filter.issuer = caller
 	case filter.subject == "":
 		filter.subject = caller.GetSubject()
@@ -63,7 +69,7 @@ func (v visibilityRules) authorizeFilter(caller *wire.Caller, request *pb.ListGr
 // isInIssuerScope takes grantFilter.issuer.
 func (v visibilityRules) isInIssuerScope(g entity.Grant, issuer *wire.Caller) bool {
 	return issuer == nil || g.Subject == issuer.GetSubject() ||
-		g.MemberOf == "" && v.summary.Access.IsAuthorized(issuer, access.ManageResource, g.GetPattern())
+		g.MemberOf == "" && v.summary.Access.IsAuthorized(issuer, access.ReadGrant, g.GetPattern())
 }
 
 // canSeeGroupGrants accepts a group's administrators, and its members, who need a grant's ID to delegate it.
@@ -79,14 +85,13 @@ func (v visibilityRules) canReadGrant(caller *wire.Caller, g entity.Grant) bool 
 	return v.view.Grants.CanSeeGrant(caller, g) || group != "" && v.canSeeGroupGrants(caller, group)
 }
 
-// getVisibleChain returns g and, unless caller is an auditor, its ancestors only
-// up to the highest one that caller holds.
+// getVisibleChain returns g and its ancestors up to the highest one that caller holds or audits.
 func (v visibilityRules) getVisibleChain(caller *wire.Caller, g entity.Grant) []*pb.Grant {
 	var chain []*pb.Grant
 	visibleLength := 1
 	for link := range v.view.Grants.WalkChain(g) {
 		chain = append(chain, link.ToProto(v.observeGrant(link)))
-		if v.isAuditor(caller) || link.Subject == caller.GetSubject() {
+		if v.summary.Access.IsAuthorized(caller, access.ReadAnyRecord, link.GetPattern()) || link.Subject == caller.GetSubject() {
 			visibleLength = len(chain)
 		}
 	}
@@ -101,14 +106,14 @@ func (v visibilityRules) authorizeGroupList(caller *wire.Caller, request *pb.Lis
 	case v.view.Groups.IsAdministrator(caller, v.view.Groups.GetGroup(request.GetGroup())):
 		return nil, nil
 	default:
-		return nil, v.summary.Access.Authorize(caller, access.ListAnyGroups, access.Cluster)
+		return nil, v.summary.Access.AuthorizeAnywhere(caller, access.ListAnyGroups)
 	}
 }
 
 // canListMemberships reports whether caller may read the memberships of member, a result of JoinGrantee, in group. Either may be empty.
 func (v visibilityRules) canListMemberships(caller *wire.Caller, member, group string) bool {
 	memberGroup, isGroup := model.ParseGroupKey(member)
-	return member == caller.GetSubject() || v.isAuditor(caller) ||
+	return member == caller.GetSubject() || v.summary.Access.IsAuthorizedForName(caller, access.ListAnyMemberships, group) ||
 		member+group != "" && v.summary.Access.IsAuthorized(caller, access.ListFilteredMemberships, access.Cluster) ||
 		v.view.Groups.IsAdministrator(
 			caller,
@@ -141,14 +146,14 @@ func (v visibilityRules) isInScope(caller *wire.Caller, candidate entity.Entitle
 		return isIncluded(people.GetApprovers)
 	default:
 		return v.isAuditor(caller) || isIncluded(people.GetRequesters) || isIncluded(people.GetApprovers) ||
-			v.coversParts(caller, candidate)
+			v.coversParts(caller, access.ReadGrant, candidate)
 	}
 }
 
-// coversParts reports whether the issuer scopes of caller cover every part of candidate.
-func (v visibilityRules) coversParts(caller *wire.Caller, candidate entity.Entitlement) bool {
+// coversParts reports whether caller may use verb on every part of candidate.
+func (v visibilityRules) coversParts(caller *wire.Caller, verb *access.Verb, candidate entity.Entitlement) bool {
 	return !slices.ContainsFunc(candidate.ListParts(), func(part *pb.ResourceAccess) bool {
-		return !v.summary.Access.IsAuthorized(caller, access.ManageResource, entity.GetPartPattern(part))
+		return !v.summary.Access.IsAuthorized(caller, verb, entity.GetPartPattern(part))
 	})
 }
 
@@ -163,7 +168,8 @@ func (v visibilityRules) redactRequest(caller *wire.Caller, q entity.Request) *p
 // excludeFormerUsers returns a request that starts after the last reuse of the caller's subject, unless the caller is an auditor.
 func (v visibilityRules) excludeFormerUsers(caller *wire.Caller, request *pb.QueryAuditRequest) *pb.QueryAuditRequest {
 	reusedAt := v.summary.Access.GetReuse(caller.GetSubject()).Time
-	if reusedAt == 0 || v.isAuditor(caller) || request.GetStartTime() != nil && model.TimeFromProto(request.StartTime) > reusedAt {
+	isAuditing := v.isAuditor(caller) || request.GetSubject() != caller.GetSubject() && v.hasPermission(caller, access.ReadAnyAuditEvents)
+	if reusedAt == 0 || isAuditing || request.GetStartTime() != nil && model.TimeFromProto(request.StartTime) > reusedAt {
 		return request
 	}
 	limited := proto.CloneOf(request)

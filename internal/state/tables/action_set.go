@@ -100,11 +100,11 @@ func (t ActionSetTable) QuoteActions(actions, sets []string) string {
 }
 
 // ScanSets visits the sets whose names follow after, deleted ones too.
-func (t ActionSetTable) ScanSets(after string, visit func(set model.ActionSet, isDeleted bool) bool) {
+func (t ActionSetTable) ScanSets(after string, visit func(set model.ActionSet, stored *wire.StoredActionSet) bool) {
 	t.view.scanRange(getKeyAfter(newActionSetKey(after)), []byte{keyspace.PrefixActionSet + 1}, func(key, value []byte) bool {
 		var stored wire.StoredActionSet
 		return t.view.decodeValue(key, value, &stored) &&
-			visit(toActionSet(string(key[1:]), &stored), stored.Deleted)
+			visit(toActionSet(string(key[1:]), &stored), &stored)
 	})
 }
 

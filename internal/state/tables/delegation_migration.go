@@ -8,6 +8,7 @@ import (
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/state/entity"
 	"polaris.example/grantd/internal/state/keyspace"
+	"polaris.example/grantd/internal/wire"
 )
 
 // delegationsMigratedKey exists once a leader has searched the audit log for the action sets of the delegations from before format 4.
@@ -25,7 +26,7 @@ func (t GrantTable) MayLackActionSets(g entity.Grant) bool {
 // IsDelegationMigrationDue reports whether the cluster may have delegations for which MayLackActionSets is true, and has not examined them.
 func (t GrantTable) IsDelegationMigrationDue() bool {
 	hasActionSet := false
-	t.view.ActionSets.ScanSets("", func(model.ActionSet, bool) bool {
+	t.view.ActionSets.ScanSets("", func(model.ActionSet, *wire.StoredActionSet) bool {
 		hasActionSet = true
 		return false
 	})

@@ -35,15 +35,16 @@ func (t GroupTable) FindLiveGroup(field, name string) (*pb.Group, *apierror.Erro
 	}
 }
 
-// IsAdministrator reports whether caller is an admin, or one of the administrators of group.
+// IsAdministrator reports whether caller is an admin, an issuer with the name prefix of group, or one of its administrators.
 func (t GroupTable) IsAdministrator(caller *wire.Caller, group *pb.Group) bool {
-	return t.view.Summary.Access.IsAuthorized(caller, access.AdministerAnyGroup, access.Cluster) || t.IsListedAdministrator(caller, group)
+	return t.view.Summary.Access.IsAuthorizedForName(caller, access.AdministerAnyGroup, group.Name) ||
+		t.IsListedAdministrator(caller, group)
 }
 
 // RequireAdministrator tells only an administrator whether the group exists.
 func (t GroupTable) RequireAdministrator(caller *wire.Caller, field, name string) *apierror.Error {
 	group, refusal := t.FindLiveGroup(field, name)
-	if !t.IsAdministrator(caller, group) {
+	if !t.IsAdministrator(caller, group) && !t.view.Summary.Access.IsAuthorizedForName(caller, access.AdministerAnyGroup, name) {
 		return apierror.NewForField(apierror.PermissionDenied, field,
 			"group %s does not exist, or %s is not one of its administrators", model.Quote(name), model.Quote(caller.GetSubject()))
 	}

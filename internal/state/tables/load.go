@@ -65,7 +65,7 @@ func (l loader) loadGlobalState(target indexWriter) {
 		}
 		return true
 	})
-	l.ActionSets.ScanSets("", func(set model.ActionSet, _ bool) bool {
+	l.ActionSets.ScanSets("", func(set model.ActionSet, _ *wire.StoredActionSet) bool {
 		target.PutActionSet(set)
 		return true
 	})

@@ -30,6 +30,7 @@ const (
 	infixEntryHistory       = 'h'
 	infixAssignment         = 'm'
 	infixCreatorAppointment = 'p'
+	infixNameCounts         = 'w'
 	infixSubjectHistory     = 's'
 	infixSuspendedUser      = 'x'
 )

@@ -3,6 +3,7 @@ package tables
 import (
 	"cmp"
 	"iter"
+	"slices"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
@@ -64,6 +65,13 @@ func (t RequestTable) IsApprover(caller *wire.Caller, q entity.Request) bool {
 	return t.view.Groups.IsPrincipalAtFloor(approvers, caller)
 }
 
+// IsAuditorOf reports whether caller has the auditor role for every part of q.
+func (t RequestTable) IsAuditorOf(caller *wire.Caller, q entity.Request) bool {
+	return !slices.ContainsFunc(q.ListParts(), func(part *pb.ResourceAccess) bool {
+		return !t.view.Summary.Access.IsAuthorized(caller, access.ReadAnyRecord, entity.GetPartPattern(part))
+	})
+}
+
 // FindVisibleRequest gives a caller that is not an auditor the same refusal for
 // a missing request as for one that it may not see.
 func (t RequestTable) FindVisibleRequest(caller *wire.Caller, text string) (entity.Request, *apierror.Error) {
@@ -75,7 +83,7 @@ func (t RequestTable) FindVisibleRequest(caller *wire.Caller, text string) (enti
 	subject := caller.GetSubject()
 	isAuditor := t.view.Summary.Access.IsAuthorized(caller, access.ReadAnyRecord, access.Cluster)
 	switch {
-	case exists && (isAuditor || t.IsRequestedBy(q, subject) || t.IsApprovedBy(q, subject) || t.IsApprover(caller, q)):
+	case exists && (t.IsAuditorOf(caller, q) || t.IsRequestedBy(q, subject) || t.IsApprovedBy(q, subject) || t.IsApprover(caller, q)):
 		return q, nil
 	case isAuditor:
 		failure = apierror.NewForField(apierror.NotFound, validation.RequestIDField, "request %s does not exist, or ended more than %s ago", text,

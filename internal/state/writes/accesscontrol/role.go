@@ -47,8 +47,10 @@ func (o addRoleOperation) ValidateRequest() *apierror.Error {
 
 func (o addRoleOperation) FindFormat2Feature() string { return findFormat2Role(o.RoleRequest) }
 
+func (o addRoleOperation) FindFormat5Feature() string { return findFormat5Field(o.RoleRequest) }
+
 func (o addRoleOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
-	if refusal := e.Authorize(access.AddRole, access.Cluster); refusal != nil {
+	if refusal := cmp.Or(e.Authorize(access.AddRole, access.Cluster), checkNotUnscoped(e.Summary.Access, o.RoleRequest)); refusal != nil {
 		return refusal
 	}
 	role, _ := access.ParseRole(o.Role)
@@ -69,13 +71,18 @@ func NewRemoveRole(request *pb.RoleRequest) execution.Operation {
 }
 
 func (o removeRoleOperation) ValidateRequest() *apierror.Error {
+	if o.GetNamePrefix() != "" {
+		return apierror.NewInvalid(namePrefixField, "is valid only in AddRole; the removal of a scope also removes its prefix")
+	}
 	return validateRoleRequest(o.RoleRequest)
 }
 
 func (o removeRoleOperation) FindFormat2Feature() string { return findFormat2Role(o.RoleRequest) }
 
+func (o removeRoleOperation) FindFormat5Feature() string { return findFormat5Field(o.RoleRequest) }
+
 func (o removeRoleOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
-	if refusal := e.Authorize(access.RemoveRole, access.Cluster); refusal != nil {
+	if refusal := cmp.Or(e.Authorize(access.RemoveRole, access.Cluster), checkNotUnscoped(e.Summary.Access, o.RoleRequest)); refusal != nil {
 		return refusal
 	}
 	role, _ := access.ParseRole(o.Role)

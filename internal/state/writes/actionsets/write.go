@@ -50,6 +50,7 @@ func storeActionSet(e *execution.Context, name string, next *wire.StoredActionSe
 	if e.HasRule(migration.RemovedActionsStayRemoved) {
 		next.AddedSequences = listAddedSequences(previous, next.Actions, e.NewGrantID().GetSequence())
 	}
+	next.BelongsToTenant = previous.BelongsToTenant || e.Summary.Access.TenantNames.Contains(name)
 	e.ActionSets.PutActionSet(name, next)
 	e.Change = &pb.Change{
 		Kind: pb.Change_ACTION_SET_CHANGED, ActionSets: []string{name}, Actions: next.Actions, RemovedActions: removed, Cascades: true,
@@ -117,9 +118,9 @@ func (o putActionSetOperation) checkPrecondition(current *wire.StoredActionSet) 
 	}
 }
 
-// ExecuteWrite needs an admin: a new action reaches every resource on which the set is granted.
+// ExecuteWrite needs an admin or the owner of the name prefix: a new action reaches every resource on which the set is granted.
 func (o putActionSetOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
-	if refusal := e.Authorize(access.ChangeActionSet, access.Cluster); refusal != nil {
+	if refusal := e.AuthorizeForName(access.ChangeActionSet, o.Name); refusal != nil {
 		return refusal
 	}
 	current := e.ActionSets.GetSet(o.Name)
@@ -129,6 +130,11 @@ func (o putActionSetOperation) ExecuteWrite(e *execution.Context) *apierror.Erro
 	}
 	if refusal := o.checkPrecondition(current); refusal != nil && e.HasRule(migration.ActionSetsHavePreconditions) {
 		return refusal
+	}
+	if current.ChangedIndex == 0 { // No deny rule names a new set, so no refusal follows the count.
+		if refusal := e.Policy.CountTenantName(e.Caller, access.ChangeActionSet, o.Name); refusal != nil {
+			return refusal
+		}
 	}
 	changedRules, refusal := denyrules.AddSetActions(e, o.Name, o.Actions)
 	if refusal != nil {
@@ -154,7 +160,7 @@ func (o removeActionsOperation) ValidateProposal() *apierror.Error {
 }
 
 func (o removeActionsOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
-	refusal := e.Authorize(access.ChangeActionSet, access.Cluster)
+	refusal := e.AuthorizeForName(access.ChangeActionSet, o.Name)
 	if refusal = cmp.Or(refusal, e.ActionSets.CheckNames("name", []string{o.Name})); refusal != nil {
 		return refusal
 	}
@@ -183,7 +189,7 @@ func (o deleteActionSetOperation) ValidateRequest() *apierror.Error {
 }
 
 func (o deleteActionSetOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
-	refusal := e.Authorize(access.DeleteActionSet, access.Cluster)
+	refusal := e.AuthorizeForName(access.DeleteActionSet, o.Name)
 	refusal = cmp.Or(refusal, e.ActionSets.CheckNames("name", []string{o.Name}))
 	if refusal == nil {
 		storeActionSet(e, o.Name, &wire.StoredActionSet{Deleted: true})

@@ -76,7 +76,7 @@ func grantRequest(e *execution.Context, q entity.Request, source entity.Entitlem
 	e.Outcome.Result = &pb.WriteResult{Grant: grants[0].ToProto(0)}
 }
 
-// createGrants creates one grant for each part of q. They cannot be delegated, and their issuer is the caller.
+// createGrants creates one grant for each part of q. Their issuer is the caller.
 func createGrants(e *execution.Context, q entity.Request, source entity.Entitlement, expiresAt model.Time) (grants []entity.Grant) {
 	var pathKeys [][]byte
 	if q.StoredGroup != "" {
@@ -93,7 +93,7 @@ func createGrants(e *execution.Context, q entity.Request, source entity.Entitlem
 			Subject: q.Requester, Resource: part.Resource, HasWildcards: part.HasWildcards, Actions: part.Actions,
 			NotBeforeUnixNanos: int64(e.Summary.Floor), ExpiresAtUnixNanos: int64(expiresAt),
 			ParentKey: source.ID.AppendKey(nil), PathKeys: pathKeys, RequestKey: q.ID.AppendKey(nil), BreakGlass: q.BreakGlass,
-			Issuer: e.Caller.GetSubject(), Reason: q.Justification,
+			Issuer: e.Caller.GetSubject(), Reason: q.Justification, DelegationDepth: uint32(min(len(source.Delegates), 1)),
 		}}
 		e.Grants.AddRecord(created)
 		grants = append(grants, created)

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"regexp"
 	"regexp/syntax"
+	"slices"
+	"strings"
 	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
@@ -19,13 +21,44 @@ const (
 	signInAgeField, ticketPatternField = "entitlement.max_sign_in_age", "entitlement.ticket_pattern"
 	// These bound the work of matching a ticket pattern in Apply.
 	maxTicketPatternBytes, maxTicketInstructionCount = 256, 256
+	delegatesField                                   = "entitlement.delegates"
+	maxDelegateCount                                 = 32
 	// maxSignInLead is how far the identity provider's clock may be ahead of the cluster's.
 	maxSignInLead = time.Minute
 )
 
 func validateRequirements(definition *pb.Entitlement) *apierror.Error {
-	return cmp.Or(validation.ValidateDuration(signInAgeField, definition.GetMaxSignInAge(), time.Second, entity.MaxMaxTTL),
-		model.ValidateText(ticketPatternField, definition.GetTicketPattern(), maxTicketPatternBytes))
+	return cmp.Or(
+		validation.ValidateDuration(signInAgeField, definition.GetMaxSignInAge(), time.Second, entity.MaxMaxTTL),
+		model.ValidateText(
+			ticketPatternField,
+			definition.GetTicketPattern(),
+			maxTicketPatternBytes,
+		),
+		validateDelegates(definition.GetDelegates()),
+	)
+}
+
+func validateDelegates(patterns []string) (failure *apierror.Error) {
+	if len(patterns) > maxDelegateCount {
+		return apierror.NewForField(
+			apierror.LimitExceeded,
+			delegatesField,
+			"has %d subjects, and the limit is %d",
+			len(patterns),
+			maxDelegateCount,
+		)
+	}
+	for _, pattern := range patterns {
+		failure = cmp.Or(failure, model.ValidateSubject(delegatesField, pattern), validation.ValidateUnpadded(delegatesField, pattern))
+		if strings.Contains(strings.TrimSuffix(pattern, "*"), "*") {
+			failure = cmp.Or(
+				failure,
+				apierror.NewInvalid(delegatesField, `%s has a "*" before its end, expected a subject or a prefix and "*"`, model.Quote(pattern)),
+			)
+		}
+	}
+	return failure
 }
 
 // validateTicketPattern precedes the proposal, so that no outcome has an error text of package regexp.
@@ -50,6 +83,8 @@ func findRequirementField(definition *pb.Entitlement) string {
 		return signInAgeField
 	case definition.GetTicketPattern() != "":
 		return ticketPatternField
+	case len(definition.GetDelegates()) > 0:
+		return delegatesField
 	default:
 		return ""
 	}
@@ -88,8 +123,9 @@ func checkRequirements(e *execution.Context, q entity.Request, source entity.Ent
 		source.Name, maxAge, actual)
 }
 
-// coversRequirements reports whether outer accepts every ticket and sign-in that inner does.
+// coversRequirements reports whether outer accepts every ticket, sign-in and delegate that inner does.
 func coversRequirements(outer, inner entity.Entitlement) bool {
-	return (outer.TicketPattern == "" || outer.TicketPattern == inner.TicketPattern) &&
+	isMissing := func(delegate string) bool { return !model.MatchesNamePattern(outer.Delegates, delegate) }
+	return !slices.ContainsFunc(inner.Delegates, isMissing) && (outer.TicketPattern == "" || outer.TicketPattern == inner.TicketPattern) &&
 		(outer.MaxSignInAge == nil || inner.MaxSignInAge != nil && outer.MaxSignInAge.AsDuration() >= inner.MaxSignInAge.AsDuration())
 }

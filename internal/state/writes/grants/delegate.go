@@ -3,6 +3,7 @@ package grants
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
@@ -63,7 +64,8 @@ func (o delegateOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
 	if refusal = cmp.Or(
 		checkParentActive(e, parent), e.ActionSets.CheckNames(validation.ActionSetsField, o.ActionSets), validation.CheckExpandedActions(actions),
 		o.checkActionNames(e, parent), e.Summary.CheckConditionName(conditionField, o.Condition),
-		o.checkScope(e, parent, actions[:min(len(actions), model.MaxActions)]), checkGrantee(e, o, tables.MaxDelegatedShapeCount), refusal,
+		o.checkScope(e, parent, actions[:min(len(actions), model.MaxActions)]), o.checkApprovedDelegate(e, parent),
+		checkGrantee(e, o, tables.MaxDelegatedShapeCount), refusal,
 	); refusal != nil {
 		return refusal
 	}
@@ -86,6 +88,19 @@ func (o delegateOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
 	e.Quotas.PutQuotas(quotas)
 	storeGrant(e, created)
 	return nil
+}
+
+// checkApprovedDelegate lets access that came from a request pass only to the present delegates of its entitlement.
+func (o delegateOperation) checkApprovedDelegate(e *execution.Context, parent entity.Grant) *apierror.Error {
+	if len(parent.RequestKey) == 0 || parent.DelegationDepth == 0 {
+		return nil
+	}
+	source, _ := e.Summary.FindEntitlement(entity.EntitlementIDKind.FormatID(entity.ParseOptionalID(parent.ParentKey)))
+	if o.Group == "" && model.MatchesNamePattern(source.GetDelegates(), o.Subject) {
+		return nil
+	}
+	return newWideningError("subject", "%s is not among the delegates %s of entitlement %q",
+		entity.QuoteGrantee(entity.JoinGrantee(o.Subject, o.Group)), model.Quote(strings.Join(source.GetDelegates(), ", ")), source.GetName())
 }
 
 // checkActionNames accepts an action that parent has other than through "*", even if an action set has the same name.

@@ -105,8 +105,15 @@ func replacePath(e *execution.Context, shards tables.DependencyShards, q entity.
 }
 
 // ShortenRequest ends the grants of q at expiresAt by a derived write, if it has grants that end later. expiresAt is after the floor.
+// It revokes grants that can be delegated.
 func ShortenRequest(e *execution.Context, q entity.Request, expiresAt model.Time) {
 	if q.GrantId == "" || model.TimeFromProto(q.ExpiresAt) <= expiresAt {
+		return
+	}
+	if first, _ := e.Grants.FindGrant(q.ParseGrantID()); first.DelegationDepth > 0 {
+		// A delegation would outlast the shortened grant, and one write cannot visit all delegations.
+		request := &pb.RevokeRequest{GrantId: q.GrantId, Reason: "can be delegated, and outlasts the last membership that makes it a requester"}
+		e.RecordDerivedWrite(&pb.Write{Operation: &pb.Write_Revoke{Revoke: request}}, func() { RevokeGrant(e, first) })
 		return
 	}
 	q.ExpiresAt = expiresAt.ToProto()

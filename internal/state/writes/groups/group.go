@@ -44,7 +44,7 @@ func (o createGroupOperation) ValidateRequest() *apierror.Error {
 // ExecuteWrite reuses a name only on request: scripts and exports that refer to the old group would give access to the new one.
 func (o createGroupOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
 	e.Change.Group = o.Group
-	if refusal := e.Authorize(access.CreateGroup, access.Cluster); refusal != nil {
+	if refusal := e.AuthorizeForName(access.CreateGroup, o.Group); refusal != nil {
 		return refusal
 	}
 	if !entity.CoversPrincipals(&pb.Principals{Subjects: []string{e.Caller.GetSubject()}}, o.Admins) {
@@ -60,9 +60,12 @@ func (o createGroupOperation) ExecuteWrite(e *execution.Context) *apierror.Error
 	} else if other.CreatedIndex != 0 {
 		return apierror.NewForField(apierror.FailedPrecondition, validation.GroupField, "group %s already exists", model.Quote(o.Group))
 	}
+	if refusal := e.Policy.CountTenantName(e.Caller, access.CreateGroup, o.Group); refusal != nil {
+		return refusal
+	}
 	e.Groups.PutGroup(&pb.Group{
 		Name: o.Group, Description: o.Description, Admins: entity.CanonicalizePrincipals(o.Admins),
-		Creator: e.Caller.GetSubject(), CreatedIndex: e.Summary.Index,
+		Creator: e.Caller.GetSubject(), CreatedIndex: e.Summary.Index, BelongsToTenant: e.Summary.Access.TenantNames.Contains(o.Group),
 	})
 	if slices.Contains(o.Admins.GetSubjects(), e.Caller.GetSubject()) {
 		e.Groups.RecordCreatorAppointment(o.Group, e.IsAuthorized(access.AdministerAnyGroup, access.Cluster))
@@ -76,7 +79,7 @@ func findAuthorizedGroup(e *execution.Context, name string, verb *access.Verb) (
 	e.Change.Group = name
 	group, refusal := e.Groups.FindLiveGroup(validation.GroupField, name)
 	e.Groups.DropFormerAdministrators(group)
-	return group, cmp.Or(e.Authorize(verb, access.Cluster), refusal)
+	return group, cmp.Or(e.AuthorizeForName(verb, name), refusal)
 }
 
 type updateGroupOperation struct{ *pb.UpdateGroupRequest }

@@ -127,9 +127,15 @@ func restoreRole(e *execution.Context, binding *pb.RoleBinding) {
 	principal := access.Principal{Name: binding.Subject}
 	scopes := slices.Clone(e.Summary.Access.GetScopes(principal, role))
 	request := &pb.RoleRequest{Subject: binding.Subject, Role: binding.Role}
+	if role.HasOptionalScopes() && len(binding.Scopes) == 0 {
+		scopes = nil
+	} else if role.HasOptionalScopes() && e.Summary.Access.HasUnscopedBinding(principal, role) {
+		return
+	}
 	for _, scope := range binding.Scopes {
 		if !slices.ContainsFunc(scopes, func(other *pb.RoleScope) bool { return other.Resource == scope.Resource }) {
 			scopes, request.Scopes = append(scopes, scope), append(request.Scopes, scope.Resource)
+			request.NamePrefix = cmp.Or(request.NamePrefix, scope.NamePrefix)
 			if scope.MaxTtl.AsDuration() > request.MaxTtl.AsDuration() {
 				request.MaxTtl = scope.MaxTtl // The audit event has the longest.
 			}
