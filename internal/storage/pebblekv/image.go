@@ -32,6 +32,8 @@ const (
 	maxImageFileCount = 1 << 20
 	// unpacedBurstSize lets an export make up for the time in which it had no core.
 	unpacedBurstSize = 16 * imageChunkSize
+	// stepsPerKeepAlive steps of a verification take about 0.2 s on an idle core.
+	stepsPerKeepAlive = 4096
 	// importSyncSize spreads the writeback of an import, which would otherwise delay the log's syncs.
 	importSyncSize = 1 << 20
 )
@@ -76,10 +78,20 @@ func (s *store) writeImage(writer io.Writer, directory string, verify func(kv.Re
 		if err := sortImageFiles(db, names); err != nil {
 			return err
 		}
+		optionsIndex := slices.IndexFunc(names, func(name string) bool { return strings.HasPrefix(name, "OPTIONS-") })
 		var isSent atomic.Bool
 		var verification errgroup.Group
+		pacer, stepCount := newPacer(), 0
+		endStep := func() {
+			if !isSent.Load() {
+				pacer.YieldIfDue()
+			} else if stepCount++; stepCount%stepsPerKeepAlive == 0 && sendErr == nil {
+				// The receiver ends a transfer without data. It can take the small OPTIONS file any number of times.
+				sendErr = s.writeFiles(writer, directory, names[optionsIndex:][:1])
+			}
+		}
 		if verify != nil {
-			verification.Go(func() error { return verify(&pacedReader{db: db, pacer: background.Pacer{IsUrgent: isSent.Load}}) })
+			verification.Go(func() error { return verify(&steppedReader{db: db, endStep: endStep}) })
 		}
 		sendErr = s.writeFiles(writer, directory, names)
 		isSent.Store(true)
@@ -90,6 +102,8 @@ func (s *store) writeImage(writer io.Writer, directory string, verify func(kv.Re
 	}
 	return frame.Write(writer, nil)
 }
+
+func newPacer() *background.Pacer { return &background.Pacer{IsUrgent: func() bool { return false }} }
 
 // sortImageFiles puts first what the receiver needs to build its check index: the files that are no tables,
 // the tables with the state's progress, and then those with grants, by their first key.
@@ -123,11 +137,11 @@ func (s *store) writeFiles(writer io.Writer, directory string, names []string) e
 		}
 	}
 	buffer := make([]byte, imageChunkSize)
-	var isUnpaced bool
-	pacer := &background.Pacer{IsUrgent: func() bool { return isUnpaced }}
+	pacer := newPacer()
 	waitForTurn := func(size int) error {
-		isUnpaced = v.unpacedLimiter.AllowN(time.Now(), size)
-		pacer.YieldIfDue()
+		if !v.unpacedLimiter.AllowN(time.Now(), size) {
+			pacer.YieldIfDue()
+		}
 		return v.exportLimiter.WaitN(context.Background(), size)
 	}
 	for _, name := range names {
