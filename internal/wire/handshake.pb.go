@@ -38,6 +38,8 @@ const (
 	Hello_STATUS Hello_Channel = 6
 	// The dialer's requests for confirmations, and their replies. They travel outside TLS, under a key that is exported from it.
 	Hello_CONFIRMATION Hello_Channel = 7
+	// A further connection of the dialer's running TRANSFER, which carries a share of its data.
+	Hello_TRANSFER_STRIPE Hello_Channel = 8
 )
 
 // Enum value maps for Hello_Channel.
@@ -51,6 +53,7 @@ var (
 		5: "EXIT",
 		6: "STATUS",
 		7: "CONFIRMATION",
+		8: "TRANSFER_STRIPE",
 	}
 	Hello_Channel_value = map[string]int32{
 		"CHANNEL_UNSPECIFIED": 0,
@@ -61,6 +64,7 @@ var (
 		"EXIT":                5,
 		"STATUS":              6,
 		"CONFIRMATION":        7,
+		"TRANSFER_STRIPE":     8,
 	}
 )
 
@@ -104,8 +108,12 @@ type Hello struct {
 	// Set if channel is EXIT: the dialer's incarnation, and a random secret of this connection.
 	ExitIncarnation uint64 `protobuf:"fixed64,7,opt,name=exit_incarnation,json=exitIncarnation,proto3" json:"exit_incarnation,omitempty"`
 	ExitToken       []byte `protobuf:"bytes,8,opt,name=exit_token,json=exitToken,proto3" json:"exit_token,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Set if channel is TRANSFER or TRANSFER_STRIPE: a random value that the connections of one transfer share.
+	TransferId uint64 `protobuf:"fixed64,20,opt,name=transfer_id,json=transferId,proto3" json:"transfer_id,omitempty"`
+	// Set if channel is TRANSFER_STRIPE. The stripes of a transfer are numbered from 0.
+	StripeNumber  uint32 `protobuf:"varint,21,opt,name=stripe_number,json=stripeNumber,proto3" json:"stripe_number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
@@ -194,6 +202,20 @@ func (x *Hello) GetExitToken() []byte {
 	return nil
 }
 
+func (x *Hello) GetTransferId() uint64 {
+	if x != nil {
+		return x.TransferId
+	}
+	return 0
+}
+
+func (x *Hello) GetStripeNumber() uint32 {
+	if x != nil {
+		return x.StripeNumber
+	}
+	return 0
+}
+
 // HelloReply is the listener's first frame.
 type HelloReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -253,7 +275,7 @@ var File_grantd_wire_v1_handshake_proto protoreflect.FileDescriptor
 
 const file_grantd_wire_v1_handshake_proto_rawDesc = "" +
 	"\n" +
-	"\x1egrantd/wire/v1/handshake.proto\x12\x0egrantd.wire.v1\x1a\x19grantd/wire/v1/peer.proto\"\xd6\x03\n" +
+	"\x1egrantd/wire/v1/handshake.proto\x12\x0egrantd.wire.v1\x1a\x19grantd/wire/v1/peer.proto\"\xb1\x04\n" +
 	"\x05Hello\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -264,7 +286,10 @@ const file_grantd_wire_v1_handshake_proto_rawDesc = "" +
 	"\x10transfer_request\x18\x06 \x01(\v2\x1f.grantd.wire.v1.TransferRequestR\x0ftransferRequest\x12)\n" +
 	"\x10exit_incarnation\x18\a \x01(\x06R\x0fexitIncarnation\x12\x1d\n" +
 	"\n" +
-	"exit_token\x18\b \x01(\fR\texitToken\"\x81\x01\n" +
+	"exit_token\x18\b \x01(\fR\texitToken\x12\x1f\n" +
+	"\vtransfer_id\x18\x14 \x01(\x06R\n" +
+	"transferId\x12#\n" +
+	"\rstripe_number\x18\x15 \x01(\rR\fstripeNumber\"\x96\x01\n" +
 	"\aChannel\x12\x17\n" +
 	"\x13CHANNEL_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aCONTROL\x10\x01\x12\x0f\n" +
@@ -274,7 +299,8 @@ const file_grantd_wire_v1_handshake_proto_rawDesc = "" +
 	"\x04EXIT\x10\x05\x12\n" +
 	"\n" +
 	"\x06STATUS\x10\x06\x12\x10\n" +
-	"\fCONFIRMATION\x10\a\":\n" +
+	"\fCONFIRMATION\x10\a\x12\x13\n" +
+	"\x0fTRANSFER_STRIPE\x10\b\":\n" +
 	"\n" +
 	"HelloReply\x12\x18\n" +
 	"\arefusal\x18\x01 \x01(\tR\arefusal\x12\x12\n" +

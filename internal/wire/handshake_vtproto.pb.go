@@ -49,6 +49,21 @@ func (m *Hello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StripeNumber != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StripeNumber))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.TransferId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.TransferId))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa1
+	}
 	if len(m.ExitToken) > 0 {
 		i -= len(m.ExitToken)
 		copy(dAtA[i:], m.ExitToken)
@@ -187,6 +202,12 @@ func (m *Hello) SizeVT() (n int) {
 	l = len(m.ExitToken)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.TransferId != 0 {
+		n += 10
+	}
+	if m.StripeNumber != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StripeNumber))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -453,6 +474,35 @@ func (m *Hello) UnmarshalVT(dAtA []byte) error {
 				m.ExitToken = []byte{}
 			}
 			iNdEx = postIndex
+		case 20:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TransferId", wireType)
+			}
+			m.TransferId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TransferId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StripeNumber", wireType)
+			}
+			m.StripeNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StripeNumber |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

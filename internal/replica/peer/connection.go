@@ -19,8 +19,9 @@ type connection struct {
 	// Set by the handshake.
 	node string
 	key  []byte
-	// zone is set only at the dialer.
-	zone string
+	// zone and roundTrip, the time for which the Hello was unanswered, are set only at the dialer.
+	zone      string
+	roundTrip time.Duration
 	// wroteMessage makes the next heartbeat unnecessary.
 	wroteMessage atomic.Bool
 	// served is closed when an inbound connection's handler has returned.

@@ -97,6 +97,7 @@ func (t *Transport) sendHello(c *connection, hello *wire.Hello) error {
 	if err := t.authenticateConnection(c, hello.ToNode); err != nil {
 		return err
 	}
+	sentAt := time.Now()
 	if err := writeHandshakeMessage(c, hello); err != nil {
 		return err
 	}
@@ -107,7 +108,7 @@ func (t *Transport) sendHello(c *connection, hello *wire.Hello) error {
 	if reply.Refusal != "" {
 		return fmt.Errorf("node %q refused the connection: %s", hello.ToNode, reply.Refusal)
 	}
-	c.zone = reply.Zone
+	c.zone, c.roundTrip = reply.Zone, time.Since(sentAt)
 	return nil
 }
 
@@ -142,6 +143,7 @@ func (t *Transport) checkHello(c *connection, hello *wire.Hello) error {
 	case hello.ToNode != t.options.Node:
 		return fmt.Errorf("the connection is for node %q, but reached node %q", hello.ToNode, t.options.Node)
 	case hello.Channel == wire.Hello_CONFIRMATION && t.options.ServeConfirmations != nil:
+	case hello.Channel == wire.Hello_TRANSFER_STRIPE && hello.StripeNumber < maxStripeCount:
 	case hello.Channel < wire.Hello_CONTROL || hello.Channel > wire.Hello_STATUS:
 		return fmt.Errorf("channel %d is unknown", hello.Channel)
 	case hello.Channel == wire.Hello_EXIT:

@@ -72,6 +72,9 @@ func (t *Transport) serveConnection(c *connection, hello *wire.Hello) error {
 		// A node has one for each of its processes, so a new one supersedes none.
 		return c.leaveTLS(false, t.options.ServeConfirmations)
 	}
+	if hello.Channel == wire.Hello_TRANSFER_STRIPE {
+		return t.serveStripe(c, hello)
+	}
 	key := inboundKey{c.node, hello.Channel}
 	defer t.deactivateInbound(key, c)
 	if hello.Channel >= wire.Hello_TRANSFER {
@@ -79,7 +82,7 @@ func (t *Transport) serveConnection(c *connection, hello *wire.Hello) error {
 		if hello.Channel == wire.Hello_EXIT {
 			return t.waitForExit(c, hello)
 		}
-		return t.serveTransfer(c, hello.TransferRequest)
+		return t.serveTransfer(c, hello)
 	}
 	// Heartbeats have their own goroutine, so back-pressure does not look like a partition.
 	t.receivers.Go(c.writeHeartbeats)

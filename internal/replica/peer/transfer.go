@@ -8,8 +8,10 @@ import (
 	"io"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"polaris.example/grantd/internal/base/entropy"
 	"polaris.example/grantd/internal/wire"
 	"polaris.example/grantd/internal/wire/frame"
 )
@@ -27,7 +29,8 @@ const (
 const (
 	transferData byte = iota + 1
 	transferEnd
-	transferError // followed by the error's text
+	transferError  // followed by the error's text
+	transferStripe // followed by the number of the stripe whose next frame has the next data
 )
 
 // OpenTransfer requests a transfer from a node. Reading fails with the source's
@@ -44,12 +47,14 @@ func (t *Transport) OpenTransfer(ctx context.Context, from string, request *wire
 	} else if request.GetIsStatus() {
 		channel = wire.Hello_STATUS
 	}
-	c, err := t.dialRemote(ctx, r, &wire.Hello{Channel: channel, TransferRequest: request})
+	transferID := entropy.Source{}.Uint64()
+	c, err := t.dialRemote(ctx, r, &wire.Hello{Channel: channel, TransferRequest: request, TransferId: transferID})
 	if err != nil {
 		return nil, fmt.Errorf("open transfer from node %q: %w", from, err)
 	}
+	stripes := &stripeDialer{transport: t, remote: r, main: c, transferID: transferID}
 	return &transferStream{
-		decoder:      transferDecoder{reader: timeoutReader{c, transferReadTimeout}, stallTimeout: transferStallTimeout},
+		decoder:      transferDecoder{reader: timeoutReader{c, transferReadTimeout}, stallTimeout: transferStallTimeout, stripes: stripes},
 		connection:   c,
 		stopWatching: context.AfterFunc(ctx, func() { c.cancel(context.Cause(ctx)) }),
 	}, nil
@@ -63,6 +68,7 @@ type transferStream struct {
 
 func (s *transferStream) Read(buffer []byte) (int, error) {
 	size, err := s.decoder.Read(buffer)
+	s.decoder.stripes.countBytes(size)
 	if err != nil && !errors.Is(err, io.EOF) {
 		err = fmt.Errorf("transfer from node %q: %w", s.connection.node, s.connection.explainError(err))
 	}
@@ -79,9 +85,11 @@ func (s *transferStream) Close() error {
 type transferDecoder struct {
 	reader       io.Reader
 	stallTimeout time.Duration
-	payload      []byte
-	unread       []byte // a suffix of payload
-	err          error
+	// stripes is nil for a transfer that cannot have any.
+	stripes *stripeDialer
+	payload []byte
+	unread  []byte // a suffix of payload
+	err     error
 }
 
 func (d *transferDecoder) Read(buffer []byte) (int, error) {
@@ -101,6 +109,11 @@ func (d *transferDecoder) readData() (err error) {
 		if d.payload, err = frame.Read(d.reader, d.payload, 1+transferChunkSize); err != nil {
 			return err
 		}
+		if len(d.payload) == 2 && d.payload[0] == transferStripe && d.stripes != nil {
+			if d.payload, err = d.stripes.readFrame(int(d.payload[1]), d.payload); err != nil {
+				return err
+			}
+		}
 		if len(d.payload) == 0 {
 			continue
 		}
@@ -119,12 +132,14 @@ func (d *transferDecoder) readData() (err error) {
 	return fmt.Errorf("no data for %v: %w", d.stallTimeout, os.ErrDeadlineExceeded)
 }
 
-func (t *Transport) serveTransfer(c *connection, request *wire.TransferRequest) error {
-	encoder := &transferEncoder{connection: c}
+func (t *Transport) serveTransfer(c *connection, hello *wire.Hello) error {
+	encoder, key := &transferEncoder{connection: c}, transferKey{c.node, hello.TransferId}
+	t.encodersByTransfer.Store(key, encoder)
+	defer t.encodersByTransfer.CompareAndDelete(key, encoder)
 	ctx, stopHeartbeats := context.WithCancel(c.ctx)
 	t.receivers.Go(func() { sendHeartbeats(ctx, func() error { return encoder.writeFrame(nil, nil) }) })
 	writer := bufio.NewWriterSize(encoder, transferChunkSize)
-	err := t.options.ServeTransfer(writer, request)
+	err := t.options.ServeTransfer(writer, hello.TransferRequest)
 	if err == nil {
 		err = writer.Flush()
 	}
@@ -142,11 +157,15 @@ type transferEncoder struct {
 	connection *connection
 	mutex      sync.Mutex
 	buffer     []byte
+	// stripes has an element for each stripe that has connected, by its number.
+	stripes [maxStripeCount]atomic.Pointer[transferEncoder]
+	// chunkCount belongs to the goroutine that calls Write.
+	chunkCount int
 }
 
 func (e *transferEncoder) Write(data []byte) (int, error) {
 	for offset := 0; offset < len(data); offset += transferChunkSize {
-		if err := e.writeFrame([]byte{transferData}, data[offset:min(offset+transferChunkSize, len(data))]); err != nil {
+		if err := e.writeChunk(data[offset:min(offset+transferChunkSize, len(data))]); err != nil {
 			return offset, err
 		}
 	}

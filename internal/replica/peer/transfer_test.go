@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"hash/crc32"
 	"io"
 	"math/rand/v2"
 	"os"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -114,4 +116,87 @@ func FuzzTransferDecoder(f *testing.F) {
 			t.Fatalf("frames %x and %x were read as a complete transfer", first, second)
 		}
 	})
+}
+
+// openDistantTransfer returns a transfer whose receiver takes its round trip for that of three stripes.
+func openDistantTransfer(t *testing.T, serve func(io.Writer, *wire.TransferRequest) error) (*transferStream, *blackHoleProxy) {
+	reader, proxy := openTestTransfer(t.Context(), t, serve)
+	stream := reader.(*transferStream)
+	stream.connection.roundTrip = 2 * roundTripPerStripe
+	return stream, proxy
+}
+
+// serveUntilStriped writes random data until isStriped is set, and then minStripedSize more.
+func serveUntilStriped(isStriped *atomic.Bool, digest io.Writer) func(io.Writer, *wire.TransferRequest) error {
+	return func(writer io.Writer, _ *wire.TransferRequest) (err error) {
+		random, output := rand.NewChaCha8([32]byte{}), io.MultiWriter(digest, writer)
+		for err == nil && !isStriped.Load() {
+			_, err = io.CopyN(output, random, 100_000)
+		}
+		_, lastErr := io.CopyN(output, random, minStripedSize)
+		return errors.Join(err, lastErr)
+	}
+}
+
+// readUntilStriped copies from stream to output until the source has used a stripe.
+func readUntilStriped(t *testing.T, stream *transferStream, output io.Writer) {
+	t.Helper()
+	_, err := io.CopyN(output, stream, minStripedSize)
+	testutil.RequireNoError(t, err)
+	waits, isUsed := stream.decoder.stripes.waitForStripes, false
+	testutil.RequireEqual(t, "stripe count", len(waits), 3)
+	for number, waitForStripe := range waits {
+		waits[number] = func() (*connection, error) {
+			isUsed = true
+			return waitForStripe()
+		}
+	}
+	for deadline := time.Now().Add(testTimeout); !isUsed && err == nil && time.Now().Before(deadline); time.Sleep(time.Millisecond) {
+		_, err = io.CopyN(output, stream, transferChunkSize)
+	}
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, "a stripe is used", isUsed, true)
+}
+
+func TestStripedTransferArrivesWholeAndInOrder(t *testing.T) {
+	t.Parallel()
+	var isStriped atomic.Bool
+	received, digests := crc32.NewIEEE(), make(chan uint32, 8)
+	stream, _ := openDistantTransfer(t, func(writer io.Writer, request *wire.TransferRequest) error {
+		sent := crc32.NewIEEE()
+		err := serveUntilStriped(&isStriped, sent)(writer, request)
+		if err == nil {
+			digests <- sent.Sum32()
+		}
+		return err
+	})
+	readUntilStriped(t, stream, received)
+	isStriped.Store(true)
+	_, err := io.Copy(received, stream)
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, "checksum", received.Sum32(), <-digests)
+}
+
+func TestStripedTransferTimesOutInPartition(t *testing.T) {
+	t.Parallel()
+	stream, proxy := openDistantTransfer(t, serveUntilError)
+	readUntilStriped(t, stream, io.Discard)
+	proxy.dropsReplies.Store(true)
+	if _, err := io.Copy(io.Discard, stream); !errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Fatalf("error is %v", err)
+	}
+}
+
+func TestStripedTransferFailsIfAStripeCloses(t *testing.T) {
+	t.Parallel()
+	stream, _ := openDistantTransfer(t, serveUntilError)
+	readUntilStriped(t, stream, io.Discard)
+	for _, waitForStripe := range stream.decoder.stripes.waitForStripes {
+		if stripe, err := waitForStripe(); err == nil {
+			stripe.cancel(os.ErrClosed)
+		}
+	}
+	if _, err := io.Copy(io.Discard, stream); err == nil {
+		t.Fatal("the transfer ended without an error")
+	}
 }

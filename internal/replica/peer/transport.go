@@ -84,7 +84,9 @@ type Transport struct {
 	closing     chan struct{}  // closed when Close starts
 	senders     sync.WaitGroup // the goroutines that Close lets drain
 	receivers   sync.WaitGroup
-	unknownLog  rate.Sometimes // limits warnings about connections that name no known node
+	// encodersByTransfer has the *transferEncoder of each running transfer, by transferKey.
+	encodersByTransfer sync.Map
+	unknownLog         rate.Sometimes // limits warnings about connections that name no known node
 
 	mutex       sync.RWMutex
 	closed      bool
