@@ -75,7 +75,8 @@ func (d *stripeDialer) readFrame(number int, buffer []byte) ([]byte, error) {
 	return frame.Read(timeoutReader{stripe, transferReadTimeout}, buffer, 1+transferChunkSize)
 }
 
-// serveStripe adds c to its transfer, once an empty frame has shown that the receiver completed the handshake. It returns when that transfer ends.
+// serveStripe adds c to its transfer, once an empty frame has shown that the receiver completed the handshake.
+// It returns when that transfer ends.
 func (t *Transport) serveStripe(c *connection, hello *wire.Hello) error {
 	if _, err := frame.Read(timeoutReader{c, handshakeTimeout}, nil, 0); err != nil {
 		return err
