@@ -76,6 +76,7 @@ The [glossary](../docs/glossary.md) defines the terms. An entry's figures, names
 |  | [adapters](decisions/adapters.md) | How do other systems' requests map safely onto checks? |
 | Overload | [saturation](measurements/saturation.md) | What limits the checks per second of one replica? |
 |  | [overload](decisions/overload.md) | What happens at three times the capacity? |
+|  | [agent-restart](decisions/agent-restart.md) | How does an agent restart without failing its callers, and how is a fleet monitored? |
 |  | [overload-order](decisions/overload-order.md) | In which order is a backlog served, and why were unary checks late under `may-freeze`? |
 |  | [storm-outage](decisions/storm-outage.md) | Does a storm during the loss of a site still collapse the cluster, and what limits an overload? |
 |  | [bounded-work](decisions/bounded-work.md) | What keeps one caller's writes, queries and snapshots from delaying the others? |
@@ -148,6 +149,7 @@ The [glossary](../docs/glossary.md) defines the terms. An entry's figures, names
 |  | [runs-up-to-0.4.0](measurements/runs-up-to-0.4.0.md) | What did versions 0.1.0 to 0.4.0 measure, and which targets did they miss? |
 |  | [sizing-up-to-0.4.0](measurements/sizing-up-to-0.4.0.md) | How much memory and disk did those versions use? |
 |  | [cost-of-fixes](measurements/cost-of-fixes.md) | What did the bug fixes of version 0.4.0 cost together? |
+|  | [polaris-after-six-voters](measurements/polaris-after-six-voters.md) | Did six voters and confirmations slow `polaris`? |
 |  | [polaris-0.3.0-and-0.4.0](measurements/polaris-0.3.0-and-0.4.0.md) | Is version 0.4.0 slower than 0.3.0? |
 |  | [clock-settings](measurements/clock-settings.md) | What does `may-freeze` cost against `continuous` at full size? |
 |  | [vm-workloads](measurements/vm-workloads.md) | What do `polaris-vm` and `global` measure at a small scale? |

@@ -90,7 +90,7 @@ groups:
         annotations:
           summary: "{{ $labels.job }} held more than three elections in 15 minutes."
       - alert: GrantdOverloaded
-        expr: rate(grantd_errors_total{reason="OVERLOADED"}[5m]) > 1
+        expr: rate(grantd_errors_total{reason="OVERLOADED", job!~"agent-grantd.*"}[5m]) > 1
         for: 5m
         labels: {severity: warning}
         annotations:

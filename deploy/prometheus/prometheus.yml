@@ -5,6 +5,7 @@ global:
 
 rule_files:
   - alerts.yml
+  - agent_alerts.yml
 
 scrape_configs:
   - job_name: grantd
@@ -17,3 +18,8 @@ scrape_configs:
       server_name: grantd
     static_configs:
       - targets: ["10.0.1.1:7401", "10.0.1.2:7401", "10.0.2.1:7401", "10.0.2.2:7401", "10.0.3.1:7401", "10.0.3.2:7401"]
+  # Agents that run with --metrics-listen. Their rules select jobs that start with "agent-grantd".
+  - job_name: agent-grantd
+    scrape_interval: 1m
+    file_sd_configs:
+      - files: [agents.json]

@@ -29,6 +29,8 @@ import (
 type Options struct {
 	// Client reaches the cluster. The caller closes it.
 	Client *client.Client
+	// CertFile is the certificate of Client, or empty if it uses a token.
+	CertFile string
 	// Local, if set, gets each check before it is forwarded.
 	Local *LocalDecider
 	// AllowedUserIDs may connect, in addition to root and the user of this process.
@@ -51,13 +53,25 @@ func GetLoopCount(coreCount int) int {
 // NewServer returns a server without TLS, for listeners on Unix sockets or loopback addresses.
 func NewServer(options Options) (*server.Server, error) {
 	b := &backend{client: options.Client, local: options.Local, routes: newRouteCounters()}
+	var endWatches context.CancelFunc
+	b.watchLifetime, endWatches = context.WithCancel(context.Background())
 	apiServer, err := server.New(b, server.Options{
 		IdentifySocket: newUserList(options.AllowedUserIDs).identifySocket,
 		CoreCount:      options.CoreCount, LoopCount: GetLoopCount(options.CoreCount), ReservedProcessorCount: options.ReservedProcessorCount,
 		DecisionLog: options.DecisionLog, Logger: options.Logger,
 	})
 	if err != nil {
+		endWatches()
 		return nil, err
+	}
+	// The next agent starts only after this one has exited, so no watch may use up the drain's timeout.
+	apiServer.BeforeDrain = func() {
+		endWatches()
+		apiServer.HTTP.EndKeepAlive()
+	}
+	if options.CertFile != "" {
+		apiServer.API.Metrics.AddGauge("grantd_agent_certificate_expiry_timestamp_seconds",
+			"When the agent's certificate file expires, or 0 if it is unreadable.", func() float64 { return readExpiryTime(options.CertFile) })
 	}
 	apiServer.API.Metrics.AddCollector(b.routes)
 	apiServer.API.Metrics.AddGauge("grantd_agent_ready", "1 if the agent reaches a replica that can decide checks.", func() float64 {
@@ -80,6 +94,8 @@ type backend struct {
 	client *client.Client
 	local  *LocalDecider
 	routes *routeCounters
+	// watchLifetime ends when the agent starts to shut down.
+	watchLifetime context.Context
 }
 
 func (b *backend) GetReadiness() *apierror.Error { return apierror.From(b.client.GetReadiness()) }
@@ -98,6 +114,9 @@ func (b *backend) CallMethod(ctx context.Context, fullMethodName string, request
 }
 
 func (b *backend) Watch(ctx context.Context, _ authn.Credentials, request *pb.WatchRequest, send func(*watch.Page) error) (err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(b.watchLifetime, cancel)()
 	for response, watchError := range b.client.WatchCheck(ctx, request.GetCursor(), request.GetCheck()) {
 		if err = watchError; err == nil {
 			err = send(watch.NewPage(response))
@@ -105,6 +124,9 @@ func (b *backend) Watch(ctx context.Context, _ authn.Credentials, request *pb.Wa
 		if err != nil {
 			break
 		}
+	}
+	if b.watchLifetime.Err() != nil {
+		return apierror.New(apierror.ShuttingDown, "the agent is shutting down; resume the watch from its last cursor")
 	}
 	return apierror.From(err)
 }

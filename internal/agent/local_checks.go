@@ -34,6 +34,12 @@ func StartLocalDecider(options local.Options) (*LocalDecider, error) {
 
 func (d *LocalDecider) addMetrics(registry *metrics.Registry) {
 	registry.AddCollector(d.delays)
+	registry.AddGauge("grantd_agent_scope_ready", "1 if the agent can answer the checks of its scope locally.", func() float64 {
+		if d.GetStatus().Err != nil {
+			return 0
+		}
+		return 1
+	})
 	registry.AddGauge("grantd_agent_scope_grants", "Grants and memberships in the agent's memory.",
 		func() float64 { return float64(d.GetStatus().GrantCount) })
 	registry.AddCounter("grantd_agent_feed_streams_total", "Streams that the agent has opened to a parent.",

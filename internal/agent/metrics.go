@@ -5,6 +5,8 @@ import (
 	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
+
+	"polaris.example/grantd/internal/pki"
 )
 
 var (
@@ -58,4 +60,13 @@ func (c *routeCounters) Collect(metrics chan<- prometheus.Metric) {
 	}
 	metrics <- prometheus.MustNewConstMetric(checksDescription, prometheus.CounterValue, float64(forwardedCount), "forwarded")
 	metrics <- prometheus.MustNewConstMetric(checksDescription, prometheus.CounterValue, float64(c.localCount.Load()), "local")
+}
+
+// readExpiryTime returns the Unix time at which the first certificate of certFile expires, or 0 if the file has none.
+func readExpiryTime(certFile string) float64 {
+	certificates, err := pki.LoadCertificates(certFile)
+	if err != nil || len(certificates) == 0 {
+		return 0
+	}
+	return float64(certificates[0].NotAfter.Unix())
 }

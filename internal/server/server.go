@@ -71,6 +71,8 @@ type Server struct {
 	HTTP *httpapi.Server
 	// PassDirectStreams, if set before Serve, is offered each direct stream of checks.
 	PassDirectStreams authn.PassSocket
+	// BeforeDrain, if set before Serve, runs once the listeners are closing, while the open connections are still served.
+	BeforeDrain func()
 
 	// loggedReadiness belongs to updateHealth.
 	loggedReadiness string
@@ -138,6 +140,9 @@ func (s *Server) Serve(ctx context.Context, grpcSockets, httpSockets net.Listene
 		transports.Go(func() { replica.MigrateOldDelegations(ctx) })
 	}
 	s.maintainCredentials(ctx, grpcListener, httpListener)
+	if s.BeforeDrain != nil {
+		s.BeforeDrain()
+	}
 	s.drainConnections(s.GRPC.Shutdown, s.HTTP.Shutdown)
 	return group.Wait()
 }

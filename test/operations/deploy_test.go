@@ -35,22 +35,16 @@ func runScript(t *testing.T, directory, script string, environment ...string) st
 
 func TestAlertRules(t *testing.T) {
 	directory := filepath.Join(repositoryRoot, "deploy/prometheus")
-	runScript(
-		t,
-		directory,
-		"promtool check config --syntax-only prometheus.yml; promtool check rules --lint-fatal alerts.yml; promtool test rules alerts_test.yml",
-	)
-	tests, docs := testutil.ReadFile(
-		t,
-		filepath.Join(directory, "alerts_test.yml"),
-	), testutil.ReadFile(
-		t,
-		filepath.Join(repositoryRoot, "docs/operations.md"),
-	)
-	for _, match := range regexp.MustCompile(`- alert: (\w+)`).FindAllStringSubmatch(testutil.ReadFile(t, filepath.Join(directory,
-		"alerts.yml")), -1) {
-		if !strings.Contains(tests, "alertname: "+match[1]+"\n") || !strings.Contains(docs, "`"+match[1]+"`") {
-			t.Errorf("alert %s needs a test and a row in docs/operations.md", match[1])
+	runScript(t, directory, "promtool check config --syntax-only prometheus.yml")
+	for name, docsPath := range map[string]string{"alerts": "docs/operations.md", "agent_alerts": "docs/agent.md"} {
+		runScript(t, directory, "promtool check rules --lint-fatal $RULES.yml; promtool test rules ${RULES}_test.yml", "RULES="+name)
+		rules := testutil.ReadFile(t, filepath.Join(directory, name+".yml"))
+		tests := testutil.ReadFile(t, filepath.Join(directory, name+"_test.yml"))
+		docs := testutil.ReadFile(t, filepath.Join(repositoryRoot, docsPath))
+		for _, match := range regexp.MustCompile(`- alert: (\w+)`).FindAllStringSubmatch(rules, -1) {
+			if !strings.Contains(tests, "alertname: "+match[1]+"\n") || !strings.Contains(docs, "`"+match[1]+"`") {
+				t.Errorf("alert %s needs a test and a row in %s", match[1], docsPath)
+			}
 		}
 	}
 }
@@ -59,6 +53,7 @@ func TestSystemdUnits(t *testing.T) {
 	directory := t.TempDir()
 	for _, name := range []string{
 		"grantd.service", "grantd-witness.service", "grantd-agent.service", "grantd-agent-witness.service", "grantd-backup.service",
+		"grantd-agent.socket",
 	} {
 		unit := testutil.ReadFile(t, filepath.Join(repositoryRoot, "deploy/systemd", name))
 		// These are the settings through which a stop or a restart of one unit reaches another.
@@ -73,7 +68,7 @@ func TestSystemdUnits(t *testing.T) {
 		unit = strings.ReplaceAll(unit, "/usr/local/bin/grantd", harness.GetExecutable(t))
 		harness.RequireNoError(t, os.WriteFile(filepath.Join(directory, name), []byte(unit), 0o644))
 	}
-	if warnings := runScript(t, directory, "systemd-analyze verify ./*.service"); strings.Contains(warnings, "grantd") {
+	if warnings := runScript(t, directory, "systemd-analyze verify ./*.service ./*.socket"); strings.Contains(warnings, "grantd") {
 		t.Errorf("systemd-analyze verify: %s", warnings)
 	}
 	// The threshold is an exposure of 2.0 on systemd's scale from 0 to 10.

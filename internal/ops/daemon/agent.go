@@ -21,6 +21,8 @@ import (
 type AgentOptions struct {
 	Client                 client.Config
 	HTTPListen, GRPCListen agent.Address
+	// MetricsListen, if set, is a TCP address that serves GET /metrics to anonymous clients.
+	MetricsListen string
 	// AllowedUserIDs may connect, in addition to root and the user of this process.
 	AllowedUserIDs []uint32
 	// Scope, if set, is the resource patterns to answer locally. That needs WitnessSocket, and a HostClock that is continuous.
@@ -74,7 +76,7 @@ func RunAgent(ctx context.Context, options AgentOptions) error {
 	}
 
 	apiServer, err := agent.NewServer(agent.Options{
-		Client: sdk, Local: decider, AllowedUserIDs: options.AllowedUserIDs,
+		Client: sdk, CertFile: options.Client.CertFile, Local: decider, AllowedUserIDs: options.AllowedUserIDs,
 		CoreCount: coreCount, ReservedProcessorCount: reservedProcessorCount, DecisionLog: decisions, Logger: logger,
 	})
 	if err != nil {
@@ -90,16 +92,30 @@ func serveAgent(ctx context.Context, apiServer *server.Server, options AgentOpti
 	if len(options.AllowedUserIDs) > 0 {
 		mode = 0o666
 	}
-	grpcListener, err := options.GRPCListen.Listen(ctx, mode)
+	sockets, err := agent.LoadInheritedSockets()
+	if err != nil {
+		return err
+	}
+	grpcListener, err := sockets.OpenListener(ctx, options.GRPCListen, mode)
 	if err != nil {
 		return fmt.Errorf("--grpc-listen: %w", err)
 	}
 	defer grpcListener.Close()
-	httpListener, err := options.HTTPListen.Listen(ctx, mode)
+	httpListener, err := sockets.OpenListener(ctx, options.HTTPListen, mode)
 	if err != nil {
 		return fmt.Errorf("--http-listen: %w", err)
 	}
 	defer httpListener.Close()
+	if err := sockets.RequireAllUsed(); err != nil {
+		return err
+	}
+	if options.MetricsListen != "" {
+		stopMetrics, err := agent.StartMetricsServer(ctx, options.MetricsListen, apiServer.API.Metrics, logger)
+		if err != nil {
+			return fmt.Errorf("--metrics-listen: %w", err)
+		}
+		defer stopMetrics()
+	}
 	logger.Info("listening", "grpc_address", grpcListener.Addr().String(), "http_address", httpListener.Addr().String())
 	return apiServer.Serve(ctx, grpcListener, httpListener)
 }

@@ -167,7 +167,7 @@ func (c *checkConnection) sendResult(buffers *checkBuffers, check *protocol.Chec
 	for _, requestID := range c.head.request.Header[requestIDHeader] {
 		buffers.addHeader(requestIDHeader, requestID)
 	}
-	if !c.hasNextRequest && c.server.api.Checks.GetShutdownError() != nil {
+	if !c.hasNextRequest && (c.server.keepAlive.observeRequest() || c.server.api.Checks.GetShutdownError() != nil) {
 		buffers.addHeader("Connection", "close")
 		c.hasAnnouncedClose = true
 	}

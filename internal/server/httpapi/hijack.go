@@ -24,7 +24,8 @@ func (s *Server) withEventLoop(handler routeHandler) routeHandler {
 		if canHijack {
 			getCredentials(request).Connection.ObserveAnswer()
 		}
-		if canHijack && err == nil && isLoopRequest(request) && http.NewResponseController(writer).Flush() == nil {
+		isKeptAlive := writer.Header().Get("Connection") != "close"
+		if canHijack && err == nil && isKeptAlive && isLoopRequest(request) && http.NewResponseController(writer).Flush() == nil {
 			s.moveToLoop(hijacker, request)
 		}
 		return err

@@ -68,6 +68,7 @@ type Server struct {
 	endLifetime   context.CancelFunc
 	loops         *eventloop.Group
 	checkDuration prometheus.Observer
+	keepAlive     keepAliveState
 	// subrequests, unless nil, serves the requests that start with subrequestPrefix.
 	subrequests                      SubrequestHandler
 	subrequestPath, subrequestPrefix string
@@ -123,6 +124,9 @@ func (s *Server) Shutdown(ctx context.Context) {
 func (s *Server) serveHTTP(writer http.ResponseWriter, request *http.Request) {
 	defer s.logPanic()
 	restoreTLSState(request)
+	if request.ProtoMajor == 1 && s.keepAlive.observeRequest() {
+		writer.Header().Set("Connection", "close")
+	}
 	if request.ProtoMajor == 1 && request.URL.Path != watchPath && s.findPageHandler(request.URL.Path) == nil {
 		// net/http cancels a request whose client has closed only its own direction, and still awaits the response.
 		// A call ends by itself, so only a response without an end needs that signal.
@@ -164,6 +168,7 @@ func (s *Server) newHTTPServer(logger *slog.Logger) *http.Server {
 	return &http.Server{
 		Handler:           http.HandlerFunc(s.serveHTTP),
 		ConnContext:       newConnectionContext,
+		ConnState:         s.keepAlive.observeConnectionState,
 		ReadHeaderTimeout: authn.HandshakeTimeout,
 		ReadTimeout:       transferTimeout,
 		WriteTimeout:      transferTimeout,
