@@ -18,7 +18,14 @@ Open sockets alone are not enough. The shutdown closed an HTTP/1.1 connection be
 gRPC's two GOAWAY frames already avoid that race. Watches end at once, because they would use up the drain's timeout while new callers wait.
 
 `TestAgentRestartFailsNoCaller` passes the sockets as systemd does, and keeps four callers busy.
-MEASUREMENT
+With 40 restarts on six shared cores, in one run each:
+
+| Build | Failed calls | Maximum latency of JSON, ms | Of gRPC, ms |
+|---|---|---|---|
+| Open sockets alone | 22, all JSON | 67 | 67 |
+| **With `Connection: close` first** | 0 | 384 | 171 |
+
+The units were checked with `systemd-analyze verify`, and were not run under a real service manager.
 
 ## Metrics
 
