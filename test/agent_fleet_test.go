@@ -76,8 +76,10 @@ func TestAgentRestartFailsNoCaller(t *testing.T) {
 	keptAlive, reconnecting, identity := newJSONClient(), newJSONClient(), newJSONClient()
 	reconnecting.HTTPClient.Transport.(*http.Transport).DisableKeepAlives = true
 	callsByName := map[string]func(context.Context) error{
-		"JSON on one connection":  func(ctx context.Context) error { return keptAlive.CallMethod(ctx, "Check", check, &pb.CheckResponse{}) },
-		"JSON on new connections": func(ctx context.Context) error { return reconnecting.CallMethod(ctx, "Check", check, &pb.CheckResponse{}) },
+		"JSON on one connection": func(ctx context.Context) error { return keptAlive.CallMethod(ctx, "Check", check, &pb.CheckResponse{}) },
+		"JSON on new connections": func(ctx context.Context) error {
+			return reconnecting.CallMethod(ctx, "Check", check, &pb.CheckResponse{})
+		},
 		"JSON without checks": func(ctx context.Context) error {
 			return identity.CallMethod(ctx, "WhoAmI", &pb.WhoAmIRequest{}, &pb.WhoAmIResponse{})
 		},
