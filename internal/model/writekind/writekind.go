@@ -85,6 +85,13 @@ func (k *Kind) WrapRequest(request proto.Message) *pb.Write {
 
 // GetRequest returns the request in write and a pointer to its operation ID. Both are nil if there is no request.
 func GetRequest(write *pb.Write) (request proto.Message, operationID *string) {
+	// These two kinds arrive in bulk, and reflection takes a twentieth of their time at the replica that receives them.
+	if grant := write.GetGrant(); grant != nil {
+		return grant, &grant.OperationId
+	}
+	if delegation := write.GetDelegate(); delegation != nil {
+		return delegation, &delegation.OperationId
+	}
 	kind := GetKind(write)
 	if kind == nil {
 		return nil, nil

@@ -69,7 +69,8 @@ var (
 	errNoLeader = apierror.New(apierror.NoQuorum, "no leader was elected in time; the write was not sent")
 	// ErrOutcomeUnknown is the failure of a write that may still take effect.
 	ErrOutcomeUnknown = apierror.New(apierror.OutcomeUnknown, "the write was not released in time; retry it with the same operation_id")
-	errQueueFull      = apierror.New(apierror.Overloaded, "the leader's write queue is full; retry with the same operation_id")
+	// ErrQueueFull is the refusal of the leader.
+	ErrQueueFull = apierror.New(apierror.Overloaded, "the leader's write queue is full; retry with the same operation_id")
 )
 
 // New returns the Forwarder of the process with incarnation.
@@ -217,7 +218,7 @@ func (w *pendingWrite) reportResults() {
 // HandleRefusal fails the call for which the leader had no room.
 func (f *Forwarder) HandleRefusal(refusal *wire.ProposalRefusal) {
 	if position, found := f.findPosition(refusal.RequestId); found && refusal.OriginIncarnation == f.incarnation {
-		f.pending[position].reportFailure(errQueueFull, 1)
+		f.pending[position].reportFailure(ErrQueueFull, 1)
 		f.pending = slices.Delete(f.pending, position, position+1)
 		delete(f.sequences, refusal.RequestId)
 	}

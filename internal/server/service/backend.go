@@ -69,6 +69,7 @@ type service struct {
 	pb.UnimplementedAuditServiceServer
 	Options
 	refusals refusalLimiter
+	batches  batchLimiter
 }
 
 // Backend adapts a service to server.Backend.

@@ -3,6 +3,7 @@ package service
 import (
 	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	"google.golang.org/grpc"
@@ -12,6 +13,7 @@ import (
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/model/writekind"
+	"polaris.example/grantd/internal/protocol/forwarder"
 	"polaris.example/grantd/internal/server/admission"
 	"polaris.example/grantd/internal/server/authn"
 	"polaris.example/grantd/internal/server/codec"
@@ -213,6 +215,13 @@ func (s *service) runWrites(ctx context.Context, caller *wire.Caller, writes []*
 	if overloadError = cmp.Or(overloadError, request.ReserveMemory(ctx, byteCount, byteCount > minWaitingBytes)); overloadError != nil {
 		return nil, overloadError
 	}
+	isRefusedByLeader := false
+	if class == admission.Write && writekind.IsBulk(writes) {
+		if !s.batches.startBatch(ctx, caller.GetSubject(), len(writes)) {
+			return nil, forwarder.ErrQueueFull
+		}
+		defer func() { s.batches.finishBatch(caller.GetSubject(), len(writes), isRefusedByLeader, time.Now()) }()
+	}
 	results := make([]*pb.WriteResult, len(writes))
 	validator := batchValidator{service: s, request: &request, caller: caller, writes: writes}
 	validWrites := make([]*pb.Write, 0, len(writes))
@@ -237,6 +246,7 @@ func (s *service) runWrites(ctx context.Context, caller *wire.Caller, writes []*
 	}
 	outcomes, err := s.proposeWrites(ctx, caller, class, validWrites)
 	if err != nil {
+		isRefusedByLeader = errors.Is(err, forwarder.ErrQueueFull)
 		return nil, err
 	}
 	s.Metrics.CountWrites(validWrites, outcomes)
