@@ -14,6 +14,7 @@ import (
 	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/cli"
 	"polaris.example/grantd/internal/dev/testserver"
+	"polaris.example/grantd/internal/ops/importer"
 )
 
 const exampleFilePath = "../../docs/examples/payments.yaml"
@@ -205,6 +206,23 @@ func TestApplyRenewsAtHalfOfTheTTLAndOmitsWhatHasEnded(t *testing.T) {
 	f.applyFile(content, "", "1 to create, 3 to update", "its subject is suspended")
 	testutil.RequireNoError(t, f.server.AdvanceTime(29*24*time.Hour))
 	f.runCommands("check user:alice read services/payments/test")
+}
+
+func TestExpiredDenyRuleDoesNotDeleteALaterOneOfItsName(t *testing.T) {
+	f := newApplyFixture(t)
+	content := f.editExample("ttl: 3d", "expires_at: "+time.Now().Add(time.Hour).UTC().Format(time.RFC3339))
+	f.applyFile(content, "--prune")
+	testutil.RequireNoError(t, f.server.AdvanceTime(2*time.Hour))
+	f.applyFile(content, "--prune", "No changes")
+	f.runCommands("deny-rule put freeze read ** --ttl 1h")
+	f.applyFile(content, "--prune", "No changes")
+	f.expectDenied("user:bob read services/payments/a")
+}
+
+func TestSeedCanBeAConfigurationFile(t *testing.T) {
+	f := newApplyFixture(t)
+	testutil.RequireNoError(t, f.server.LoadSeed(t.Context(), exampleFilePath, importer.Format{}))
+	f.runCommands("check user:bob read services/payments/a")
 }
 
 func TestApplyHandlesMoreItemsThanOneBatchOrPage(t *testing.T) {

@@ -149,6 +149,7 @@ func (t *table) addGrantFields(grant *pb.Grant) {
 	t.addField("Not before", formatTimestamp(grant.GetNotBefore()))
 	t.addField("Expires at", formatTimestamp(grant.GetExpiresAt()))
 	t.addField("Parent", grant.GetParentGrantId())
+	t.addField("Owner", grant.GetOwner())
 	t.addField("Memberships", strings.Join(grant.GetMembershipIds(), ","))
 	t.addField("Entitlement", grant.GetEntitlementId())
 	t.addField("Request", grant.GetRequestId())

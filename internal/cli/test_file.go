@@ -9,9 +9,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
-	"google.golang.org/protobuf/types/known/timestamppb"
 
-	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/dev/testserver"
 	"polaris.example/grantd/internal/ops/manifest"
 )
@@ -71,8 +69,7 @@ The exit code is 0 if all hold, 1 if one fails, and 2 for an invalid file or any
 }
 
 func testConfiguration(command *cobra.Command, path string, file *manifest.File) (*testReport, error) {
-	state, items := manifest.NewEmptyState(&pb.WhoAmIResponse{TimeFloor: timestamppb.Now()}), slices.Concat(file.Fixtures, file.Items)
-	plan, err := manifest.NewPlan(state, items, manifest.Options{})
+	plan, err := file.PlanWithFixtures(time.Now())
 	if err != nil {
 		return nil, err
 	}

@@ -35,7 +35,11 @@ POST /test/advance-time with {"duration": "900s"} moves the server's time forwar
 		"the `HOST:PORT` of the JSON API; no host means loopback, and port 0 a free port",
 	)
 	grpcAddress := flags.String("grpc-listen", loopbackHost+":0", "the `HOST:PORT` of the gRPC API")
-	seedPath := flags.String("seed", "", "start with the writes in `FILE`: JSON Lines as for batch, or *.csv as for import")
+	seedPath := flags.String(
+		"seed",
+		"",
+		"start with the writes in `FILE`: JSON Lines as for batch, *.csv as for import, or *.yaml as for apply",
+	)
 	var format importer.Format
 	configureFormat := addRowFormatFlags(flags, &format)
 	command.RunE = func(command *cobra.Command, _ []string) error {

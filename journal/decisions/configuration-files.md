@@ -39,3 +39,16 @@ Two things would have gone wrong silently: the purge of the deleted group would 
 and a new elevation would have depended on the revoked root. The history checker and the simulator do not reuse names; unit tests cover this.
 
 A deleted action set still cannot return, because root grants name it. Pruning empties the set instead.
+
+## Time
+
+100,000 items (2,000 groups, 38,000 memberships in groups of skewed sizes, 60,000 grants), on a default dev cluster that shared five cores with the command,
+on a machine with a load average above 70. Each figure is the wall time of one command.
+
+| Run | Writes | Time |
+|---|---|---|
+| First | 100,008 | 9.1 s |
+| Unchanged, three runs | 0 | 3.1 s, 2.8 s, 3.6 s |
+| Every grant changed | 120,000 | 10.4 s |
+| Everything pruned | 100,008 | 5.4 s |
+| Applied again, reusing 2,000 names | 138,008 | 13.9 s |

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -14,6 +15,7 @@ import (
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/ops/importer"
+	"polaris.example/grantd/internal/ops/manifest"
 )
 
 const (
@@ -22,7 +24,7 @@ const (
 )
 
 // LoadSeed runs the writes in the file at path, and stops at the first that fails. A file named
-// *.csv or *.tsv has the form of "grantd import", and any other that of "grantd batch".
+// *.csv or *.tsv has the form of "grantd import", *.yaml that of "grantd apply", and any other that of "grantd batch".
 func (s *Server) LoadSeed(ctx context.Context, path string, format importer.Format) error {
 	content, err := os.ReadFile(path)
 	if err != nil {
@@ -30,6 +32,9 @@ func (s *Server) LoadSeed(ctx context.Context, path string, format importer.Form
 	}
 	if slices.Contains([]string{".csv", ".tsv"}, strings.ToLower(filepath.Ext(path))) {
 		return s.importRows(ctx, content, format)
+	}
+	if slices.Contains([]string{".yaml", ".yml"}, strings.ToLower(filepath.Ext(path))) {
+		return s.applyConfiguration(ctx, content, format)
 	}
 	writes, lineNumbers, err := format.ReadWrites(bytes.NewReader(content))
 	if err != nil {
@@ -48,6 +53,22 @@ func (s *Server) LoadSeed(ctx context.Context, path string, format importer.Form
 		lineNumbers = lineNumbers[len(batch):]
 	}
 	return nil
+}
+
+func (s *Server) applyConfiguration(ctx context.Context, content []byte, format importer.Format) error {
+	file, err := manifest.ParseFile(bytes.NewReader(content), format.ParseTime)
+	if err != nil {
+		return err
+	}
+	plan, err := file.PlanWithFixtures(time.Now())
+	if err != nil {
+		return err
+	}
+	if len(plan.Warnings) > 0 {
+		return errors.New(plan.Warnings[0])
+	}
+	_, err = plan.Apply(ctx, s)
+	return err
 }
 
 func (s *Server) importRows(ctx context.Context, content []byte, format importer.Format) error {

@@ -3,10 +3,12 @@ package manifest
 import (
 	"bytes"
 	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"maps"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -119,6 +121,9 @@ func readDocument(input io.Reader) (*yaml.Node, error) {
 	if len(content) > maxFileBytes {
 		return nil, fmt.Errorf("the file exceeds the limit of %d MiB; split it into files with different owners", maxFileBytes>>20)
 	}
+	if json.Valid(content) {
+		content = surrogatePairPattern.ReplaceAllFunc(content, decodeSurrogatePair)
+	}
 	var root *yaml.Node
 	for decoder := yaml.NewDecoder(bytes.NewReader(content)); ; {
 		var document yaml.Node
@@ -137,6 +142,18 @@ func readDocument(input io.Reader) (*yaml.Node, error) {
 			root = document.Content[0]
 		}
 	}
+}
+
+// surrogatePairPattern also matches an escaped backslash, so that no match starts within one.
+var surrogatePairPattern = regexp.MustCompile(`\\\\|\\u[dD][89abAB]\w\w\\u\w{4}`)
+
+// decodeSurrogatePair replaces the one escape of JSON that YAML lacks.
+func decodeSurrogatePair(escape []byte) []byte {
+	var text string
+	if len(escape) == 2 || json.Unmarshal([]byte(`"`+string(escape)+`"`), &text) != nil {
+		return escape
+	}
+	return []byte(text)
 }
 
 func listSections() (names []string) {

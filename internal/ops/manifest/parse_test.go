@@ -7,9 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"google.golang.org/protobuf/types/known/timestamppb"
-
-	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/base/testutil"
 )
 
@@ -31,6 +28,12 @@ func TestEquivalentSpellingsGiveTheSameItems(t *testing.T) {
 		testutil.RequireEqual(t, "item count", len(file.Items), 1)
 		testutil.RequireEqual(t, "item", fmt.Sprint(file.Items[0].GetKey(), " ", flattenSpec(file.Items[0].Spec)), expected)
 	}
+}
+
+func TestSurrogatePairOfJSONIsOneCharacter(t *testing.T) {
+	file, err := parseContent(`{"owner": "x", "groups": [{"name": "\ud83d\ude00\\ud83d\\ude00"}]}`)
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, "name", file.Items[0].GetText("name"), "\U0001F600"+`\ud83d\ude00`)
 }
 
 func TestAmbiguousOrOversizedContentIsRefused(t *testing.T) {
@@ -59,9 +62,9 @@ func FuzzParseFile(f *testing.F) {
 		if err != nil {
 			return
 		}
-		plan, err := NewPlan(NewEmptyState(&pb.WhoAmIResponse{TimeFloor: timestamppb.Now()}), file.Items, Options{Owner: file.Owner})
+		plan, err := file.PlanWithFixtures(time.Now())
 		if err == nil {
-			testutil.RequireEqual(t, "created and omitted items", len(plan.Changes)+len(plan.Warnings), len(file.Items))
+			testutil.RequireEqual(t, "created and omitted items", len(plan.Changes)+len(plan.Warnings), len(file.Items)+len(file.Fixtures))
 		}
 	})
 }

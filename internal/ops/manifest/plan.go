@@ -6,8 +6,10 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/state/writes/accesscontrol"
@@ -104,10 +106,13 @@ func NewDeletionPlan(state *State, item Item) (*Plan, error) {
 
 // planKey takes the items and the records of one key.
 func (p *planner) planKey(items []Item, records []Record) {
-	changeCount := len(p.Changes)
+	changeCount, first := len(p.Changes), items[0]
 	switch items = slices.DeleteFunc(slices.Clone(items), p.omitItem); {
 	case len(items) == 0:
-		p.planDeletions(records)
+		// The name of an expired deny rule may since have been put by hand, and that rule's deletion would add access.
+		if first.Kind != DenyRule || p.Owner == "" || p.Prune && p.state.ownersByKey[first.GetKey()] == p.Owner {
+			p.planDeletions(records)
+		}
 		return
 	case items[0].Kind == Grant:
 		p.planGrants(items, records)
@@ -177,23 +182,20 @@ func (p *planner) planOwners() {
 	claimsByPreviousOwner, releasedKeys := map[string][]string{}, []string(nil)
 	for key, items := range p.itemsByKey {
 		switch owner := p.state.ownersByKey[key]; {
-		case items[0].Kind.hasOwnerField() || owner == p.Owner:
+		case items[0].Kind.hasOwnerField() || owner == p.Owner || p.isExpired(items[0]):
 		case owner != "" && !p.TakeOwnership:
-			p.errors.addError(
-				items[0].Line,
-				"%s belongs to the file with the owner %q; remove it from this file, or give --take-ownership",
-				key,
-				owner,
-			)
+			p.errors.addError(items[0].Line, "%s belongs to the file with the owner %q; remove it from this file, or give --take-ownership",
+				key, owner)
 		case len(p.state.recordsByKey[key]) > 0:
 			p.addChange(Adopt, items[0], []Difference{{"owner", omitValues([]string{owner}, []string{""}), []string{p.Owner}}})
 			fallthrough
-		case !p.isExpired(items[0]):
+		default:
 			claimsByPreviousOwner[owner] = append(claimsByPreviousOwner[owner], key)
 		}
 	}
 	for key, owner := range p.state.ownersByKey {
-		if owner == p.Owner && len(p.itemsByKey[key]) == 0 && (p.Prune || len(p.state.recordsByKey[key]) == 0) {
+		isDeclared := len(p.itemsByKey[key]) > 0 && !p.isExpired(p.itemsByKey[key][0])
+		if owner == p.Owner && !isDeclared && (p.Prune || len(p.state.recordsByKey[key]) == 0) {
 			releasedKeys = append(releasedKeys, key)
 		}
 	}
@@ -256,9 +258,9 @@ func NewTrialPlan(state *State, items []Item, options Options) (*Plan, error) {
 	return NewPlan(empty, items, Options{})
 }
 
-// NewEmptyState returns the state of a new cluster, whose time and admin are those of caller.
-func NewEmptyState(caller *pb.WhoAmIResponse) *State {
+// PlanWithFixtures creates the items and the fixtures of f in an empty cluster whose time is now.
+func (f *File) PlanWithFixtures(now time.Time) (*Plan, error) {
 	state := newState()
-	state.Caller = caller
-	return state
+	state.Caller = &pb.WhoAmIResponse{TimeFloor: timestamppb.New(now)}
+	return NewPlan(state, slices.Concat(f.Fixtures, f.Items), Options{})
 }

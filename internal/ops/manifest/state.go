@@ -260,9 +260,15 @@ func (r *stateReader) readOwners(ctx context.Context) error {
 	})
 }
 
+// matchesOwner repeats the filter of a list, because a replica of version 0.4.0 ignores it, and a plan would prune the others' records.
+func matchesOwner(owner, filter string) bool { return filter == "" || owner == filter }
+
 func (r *stateReader) readMemberships(ctx context.Context, request *pb.ListMembershipsRequest) error {
 	request.PageSize = pageSize
 	return visitAll(r, r.client.ListAllMemberships(ctx, request), func(m *pb.Membership) {
+		if !matchesOwner(m.Owner, request.Owner) {
+			return
+		}
 		r.state.addRecord(Record{ID: m.MembershipId, Item: Item{Kind: Membership, Spec: &pb.AddMemberRequest{
 			Group: m.Group, Subject: m.Subject, MemberGroup: m.MemberGroup, NotBefore: m.NotBefore, ExpiresAt: m.ExpiresAt, Reason: m.Reason,
 		}}})
@@ -273,7 +279,7 @@ func (r *stateReader) readMemberships(ctx context.Context, request *pb.ListMembe
 func (r *stateReader) readGrants(ctx context.Context, request *pb.ListGrantsRequest, grantID string) error {
 	request.PageSize = pageSize
 	return visitAll(r, r.client.ListAllGrants(ctx, request), func(grant *pb.Grant) {
-		if grantID == "" || grant.GrantId == grantID {
+		if matchesOwner(grant.Owner, request.Owner) && (grantID == "" || grant.GrantId == grantID) {
 			r.state.addRecord(newGrantRecord(grant))
 		}
 	})
