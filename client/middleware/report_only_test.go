@@ -47,22 +47,21 @@ func TestReportOnlyRunsEveryHandlerBeforeItsCheckAndOffersNoAllow(t *testing.T) 
 			return client.Query{Subject: reason}, nil
 		}
 		runCount := 0
-		runHandler := func(ctx context.Context) error {
+		runHandler := func(ctx context.Context) {
 			_, isFound := middleware.GetDecision(ctx)
 			testutil.RequireEqual(t, "the handler has an allow", isFound, false)
 			runCount++
 			checker.handlerRuns <- struct{}{}
-			return nil
 		}
 		mapRequest := func(request *http.Request) (client.Query, error) { return mapCall(request.Context(), "", nil) }
 		middleware.NewReportOnlyHTTPMiddleware(checker, mapRequest, sendReport)(
-			http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) { _ = runHandler(request.Context()) }),
+			http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) { runHandler(request.Context()) }),
 		).ServeHTTP(httptest.NewRecorder(), httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/", nil))
 		_, err := middleware.NewReportOnlyUnaryInterceptor(checker, mapCall, sendReport)(t.Context(), nil, &grpc.UnaryServerInfo{},
-			func(ctx context.Context, _ any) (any, error) { return nil, runHandler(ctx) })
+			func(ctx context.Context, _ any) (any, error) { runHandler(ctx); return nil, nil })
 		testutil.RequireNoError(t, err)
 		testutil.RequireNoError(t, middleware.NewReportOnlyStreamInterceptor(checker, mapCall, sendReport)(nil, contextStream{ctx: t.Context()},
-			&grpc.StreamServerInfo{}, func(_ any, stream grpc.ServerStream) error { return runHandler(stream.Context()) }))
+			&grpc.StreamServerInfo{}, func(_ any, stream grpc.ServerStream) error { runHandler(stream.Context()); return nil }))
 		testutil.RequireEqual(t, "run count", runCount, 3)
 		for range runCount {
 			report := <-reports

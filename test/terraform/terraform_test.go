@@ -61,7 +61,7 @@ func (w *workspace) writeConfiguration(replacements ...string) {
 	testutil.RequireNoError(w, os.WriteFile(filepath.Join(w.directory, "main.tf"), []byte(content), 0o600))
 }
 
-func (w *workspace) runTofu(exitCode int, commandLine string, fragments ...string) string {
+func (w *workspace) runTofu(exitCode int, commandLine string, fragments ...string) {
 	w.Helper()
 	command := exec.CommandContext(w.Context(), "tofu", strings.Fields(commandLine)...)
 	command.Dir = w.directory
@@ -81,7 +81,6 @@ func (w *workspace) runTofu(exitCode int, commandLine string, fragments ...strin
 			w.Fatalf("tofu %s: the output lacks %q:\n%s", commandLine, fragment, output)
 		}
 	}
-	return string(output)
 }
 
 // applyConfiguration also requires that a second plan is empty.
