@@ -55,5 +55,5 @@ resource "grantd_entitlement" "database" {
 resource "grantd_role" "controller" {
   role    = "issuer"
   subject = "svc:controller"
-  scopes  = [{ resource = "db/payments/**", max_ttl = "12h" }]
+  scopes  = [{ resource = "db/payments/**", max_ttl = "12h", name_prefix = "payments." }]
 }

@@ -219,6 +219,16 @@ func TestExpiredDenyRuleDoesNotDeleteALaterOneOfItsName(t *testing.T) {
 	f.expectDenied("user:bob read services/payments/a")
 }
 
+func TestApplyChangesTheScopesOfATenantAndTheDelegatesOfAnEntitlement(t *testing.T) {
+	f := newApplyFixture(t)
+	f.applyFile(f.example, "")
+	content := f.editExample(`"svc:gateway"}`, `"svc:gateway", scopes: "services/**"}`, "max_ttl: 12h", "max_ttl: 12h, name_prefix: pay.",
+		"required_approvals: 1", "required_approvals: 1\n    delegates: bot:*")
+	f.applyFile(content, "", "delegates: + bot:*", "name_prefix: pay.", "scopes: + {resource: services/**}")
+	f.applyFile(strings.Replace(content, "pay.", "payments.", 1), "", "1 to update")
+	f.applyFile(f.example, "", "3 to update")
+}
+
 func TestSeedCanBeAConfigurationFile(t *testing.T) {
 	f := newApplyFixture(t)
 	testutil.RequireNoError(t, f.server.LoadSeed(t.Context(), exampleFilePath, importer.Format{}))

@@ -207,7 +207,7 @@ func (p *planner) planRole(change *Change, declared, present *pb.RoleBinding) {
 	}
 	for _, scope := range listMissing(declared.Scopes, present.GetScopes()) {
 		request := newRoleRequest(declared)
-		request.Scopes, request.MaxTtl = []string{scope.Resource}, scope.MaxTtl
+		request.Scopes, request.MaxTtl, request.NamePrefix = []string{scope.Resource}, scope.MaxTtl, scope.NamePrefix
 		p.addWrite(phaseAuthorize, change, &pb.Write{Operation: &pb.Write_AddRole{AddRole: request}})
 	}
 }
