@@ -60,7 +60,7 @@ func (d *discovery) refreshStatus() (isKnown bool) {
 		return true
 	}
 	// A replica that is recovering may know no nodes.
-	status, err := d.client.GetStatus(d.client.lifetime)
+	status, err := d.fetchStatus()
 	if isKnown = err == nil && len(status.GetNodes()) > 0; isKnown {
 		d.applyStatus(status)
 		if d.confirmStatus() {
@@ -72,6 +72,25 @@ func (d *discovery) refreshStatus() (isKnown bool) {
 		d.retirements.pollReplicas(2) // One of two servers that answer can be a replaced machine.
 	}
 	return isKnown
+}
+
+// fetchStatus asks the nearest working replica once, on a connection that it closes. Client.GetStatus would leave a connection
+// open at each replica that it tries, and its hedges would add handshakes just when many clients start at once.
+func (d *discovery) fetchStatus() (*pb.GetStatusResponse, error) {
+	c := d.client
+	var pollBackoff backoff
+	for end := readClock() + maxReadyStall; readClock() < end; {
+		if best := c.router.selectReplica(readClock(), nil); best.isWorking(readClock()) {
+			if status, err := best.fetchStatus(d.retirements.set); err == nil && status.GetReady() {
+				return status, nil
+			}
+			break
+		}
+		if wait.Sleep(c.lifetime, pollBackoff.getNextDelay(time.Millisecond, 100*time.Millisecond)) != nil {
+			break
+		}
+	}
+	return c.GetStatus(c.lifetime)
 }
 
 func (d *discovery) applyStatus(status *pb.GetStatusResponse) {

@@ -371,7 +371,10 @@ func (r *fakeReplica) BatchWrite(_ context.Context, request *pb.BatchWriteReques
 
 func (r *fakeReplica) GetStatus(context.Context, *pb.GetStatusRequest) (*pb.GetStatusResponse, error) {
 	r.statusCount.Add(1)
-	return &pb.GetStatusResponse{Node: r.name, TrustRecord: r.trustRecord.Load(), Nodes: *cmp.Or(r.nodes.Load(), &[]*pb.NodeStatus{})}, nil
+	return &pb.GetStatusResponse{
+		Node: r.name, Ready: r.refusal.Load() == nil,
+		TrustRecord: r.trustRecord.Load(), Nodes: *cmp.Or(r.nodes.Load(), &[]*pb.NodeStatus{}),
+	}, nil
 }
 
 func requireReason(t testing.TB, err error, expected string) {

@@ -80,7 +80,7 @@ func (p *retirementPoller) pollReplicas(requiredCount int) {
 	replicas, answerCount := *p.client.router.replicas.Load(), 0
 	for askedCount := 0; askedCount < len(replicas) && answerCount < requiredCount; askedCount++ {
 		p.nextIndex++
-		if replicas[p.nextIndex%uint(len(replicas))].fetchRetirements(p.set) == nil {
+		if _, err := replicas[p.nextIndex%uint(len(replicas))].fetchStatus(p.set); err == nil {
 			answerCount++
 		}
 	}
@@ -94,14 +94,14 @@ func (p *retirementPoller) pollWithoutDiscovery() {
 	}
 }
 
-// fetchRetirements leaves no further connection open.
-func (r *replica) fetchRetirements(retirements *retirementSet) (err error) {
+// fetchStatus adds the replica's retirements to retirements. It leaves no further connection open.
+func (r *replica) fetchStatus(retirements *retirementSet) (_ *pb.GetStatusResponse, err error) {
 	var connection *grpc.ClientConn
 	if open := r.connection.Load(); open != nil && open.GetState() == connectivity.Ready {
 		connection = open.ClientConn
 	} else {
 		if connection, err = r.newGRPCConnection(r.client.dialOptions); err != nil {
-			return err
+			return nil, err
 		}
 		defer connection.Close()
 	}
@@ -116,9 +116,9 @@ func (r *replica) fetchRetirements(retirements *retirementSet) (err error) {
 		&status,
 		grpc.Peer(&sender),
 	); err != nil {
-		return err
+		return nil, err
 	}
 	leaf := sender.AuthInfo.(credentials.TLSInfo).State.PeerCertificates[0]
 	retirements.setList(leaf.RawSubjectPublicKeyInfo, status.GetTrustRecord().GetRetirements())
-	return nil
+	return &status, nil
 }
