@@ -11,7 +11,8 @@ import (
 )
 
 const (
-	discoveryInterval      = time.Minute
+	// With its jitter and a confirmation, discoveryInterval keeps a change unnoticed for less than 90 s.
+	discoveryInterval      = 55 * time.Second
 	discoveryRetryInterval = time.Second
 	// firstDiscoveryDelay follows the loss of a replica, which may have moved. The interval then doubles up to discoveryInterval.
 	firstDiscoveryDelay = 4 * time.Second

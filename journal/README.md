@@ -138,6 +138,7 @@ The [glossary](../docs/glossary.md) defines the terms. An entry's figures, names
 |  | [check-replicas](decisions/check-replicas.md) | What do many check replicas cost the leader and the links between sites? |
 |  | [scaling-limits](measurements/scaling-limits.md) | Where does the design stop scaling? |
 | Measurement | [load-generator](decisions/load-generator.md) | How does the generator stay out of the latency that it measures? |
+|  | [fleet](decisions/fleet.md) | What do 50,000 hosts cost between their checks? |
 |  | [vm-workloads](decisions/vm-workloads.md) | What do the workloads `polaris-vm` and `global` send? |
 |  | [delay-proxy](decisions/delay-proxy.md) | How are delay and partitions simulated without root? |
 |  | [operation-latency](measurements/operation-latency.md) | Which of the other calls were slow, and why? |
@@ -152,6 +153,7 @@ The [glossary](../docs/glossary.md) defines the terms. An entry's figures, names
 |  | [polaris-after-six-voters](measurements/polaris-after-six-voters.md) | Did six voters and confirmations slow `polaris`? |
 |  | [polaris-0.3.0-and-0.4.0](measurements/polaris-0.3.0-and-0.4.0.md) | Is version 0.4.0 slower than 0.3.0? |
 |  | [clock-settings](measurements/clock-settings.md) | What does `may-freeze` cost against `continuous` at full size? |
+|  | [global-on-separate-machines](measurements/global-on-separate-machines.md) | Do the parts of `global` hold together on separate machines? |
 |  | [vm-workloads](measurements/vm-workloads.md) | What do `polaris-vm` and `global` measure at a small scale? |
 |  | [confirmation-and-writes-short-runs](measurements/confirmation-and-writes-short-runs.md) | How far are `polaris-vm` and the write rate from their targets in short runs? |
 |  | [polaris-before-six-voters](measurements/polaris-before-six-voters.md) | Did the first changes after 0.4.0 slow `polaris`? |

@@ -69,7 +69,7 @@ The opposing votes are discarded when the state changes. Otherwise two voters th
 
 Commands record the keys that they issue, and each node reports the one that it has. A retirement works like a revocation list: it counts only for certificates of
 the authority that signed it. So a stolen old CA cannot retire the new one's servers, and the SDK needs no access to the roots of a caller's own TLS configuration.
-The SDK keeps one list for each server key that sent one, so the replaced machine cannot erase another's, even behind a load balancer. It asks two replicas a minute, because one can be that machine.
+The SDK keeps one list for each server key that sent one, so the replaced machine cannot erase another's, even behind a load balancer. It asks two replicas a minute, because one can be that machine, unless two sites [confirm its list by a digest](fleet.md).
 
 Not built: sending the list in the TLS handshake or in the stream's heartbeats. Either would shorten the 90 s, but both need the record in the check process.
 

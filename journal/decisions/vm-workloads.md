@@ -16,5 +16,5 @@ The target gives totals. These choices fill in the rest.
 - All hosts use the admin's certificate, so no quota or limit per caller applies, and one subject holds every parent grant.
 - A lost site's hosts stop sending, but keep their connections.
 - The cost of a write needs thousands of writes. With 31 and 53 it gave 5 and 12 ms, which is the noise of the idle usage.
-- Generators on separate machines report their latencies separately. Only their histories are merged.
+- A generator with `--site` checks its writes only at that site. Only `bench verify` over all histories compares the sites, by their log indexes.
 - `freeze` stops the two timebases by two requests, so they lose slightly different durations. A hypervisor stops both at once.
