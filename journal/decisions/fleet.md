@@ -48,7 +48,7 @@ freeze together would need a handshake or another continent.
 
 **Lending cost grew with the connections.** A [lent loop](confirmation.md) was added to the first loop's epoll instance each time. For such a nested instance
 the kernel searches all its sockets for a cycle. On separate machines `epoll_ctl` took 14% of the check process with 3,000 connections. The loop now stays
-registered, and only its events are switched. In a profile with 12,000 connections and half the checks, the call was under 4%.
+registered, and only its events are switched. In a profile with 12,000 connections and half the checks, the call took 0.5%.
 
 ## Session resumption was not built
 
