@@ -63,7 +63,7 @@ func (p *pendingCheck) startAttempt(target *replica, now time.Duration) {
 	router := &target.client.router
 	switch err := router.getStream(target).submitCheck(p, now, false); {
 	case err == nil:
-	case err == ErrQueueFull && p.attempts == nil && !router.mayRetryShedCheck(now):
+	case err == errQueueFull && p.attempts == nil && !router.mayRetryShedCheck(now):
 		// Most checks of an overloaded client end here, so this path allocates nothing.
 		p.finish(Decision{}, err)
 	default:

@@ -27,7 +27,7 @@ const (
 )
 
 var (
-	ErrQueueFull = newError(ReasonOverloaded, "too many checks are waiting for one replica")
+	errQueueFull = newError(ReasonOverloaded, "too many checks are waiting for one replica")
 	messagePool  = sync.Pool{New: func() any { return new(message) }}
 )
 
@@ -127,7 +127,7 @@ func (s *checkStream) submitCheck(check *pendingCheck, now time.Duration, isDefe
 		return s.failure
 	}
 	if s.pendingCount >= s.throttle.getLimit(now) {
-		return ErrQueueFull
+		return errQueueFull
 	}
 	m := s.getOpenMessage(now)
 	// The watchdog postpones a message whose checks are all hedged, also if it is unsent and takes this one.
