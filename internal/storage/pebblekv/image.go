@@ -1,6 +1,7 @@
 package pebblekv
 
 import (
+	"bufio"
 	"bytes"
 	"cmp"
 	"context"
@@ -78,7 +79,6 @@ func (s *store) writeImage(writer io.Writer, directory string, verify func(kv.Re
 		if err := sortImageFiles(db, names); err != nil {
 			return err
 		}
-		optionsIndex := slices.IndexFunc(names, func(name string) bool { return strings.HasPrefix(name, "OPTIONS-") })
 		var isSent atomic.Bool
 		var verification errgroup.Group
 		pacer, stepCount := newPacer(), 0
@@ -86,8 +86,7 @@ func (s *store) writeImage(writer io.Writer, directory string, verify func(kv.Re
 			if !isSent.Load() {
 				pacer.YieldIfDue()
 			} else if stepCount++; stepCount%stepsPerKeepAlive == 0 && sendErr == nil {
-				// The receiver ends a transfer without data. It can take the small OPTIONS file any number of times.
-				sendErr = s.writeFiles(writer, directory, names[optionsIndex:][:1])
+				sendErr = s.writeKeepAlive(writer, directory, names)
 			}
 		}
 		if verify != nil {
@@ -101,6 +100,17 @@ func (s *store) writeImage(writer io.Writer, directory string, verify func(kv.Re
 		return err
 	}
 	return frame.Write(writer, nil)
+}
+
+// writeKeepAlive repeats the small OPTIONS file among names, and flushes writer if that has a buffer.
+// The receiver replaces its copy. It would end a transfer that has no data for long.
+func (s *store) writeKeepAlive(writer io.Writer, directory string, names []string) error {
+	optionsNames := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !strings.HasPrefix(name, "OPTIONS-") })
+	err := s.writeFiles(writer, directory, optionsNames)
+	if buffered, isBuffered := writer.(*bufio.Writer); isBuffered && err == nil {
+		return buffered.Flush()
+	}
+	return err
 }
 
 func newPacer() *background.Pacer { return &background.Pacer{IsUrgent: func() bool { return false }} }

@@ -1,6 +1,7 @@
 package pebblekv
 
 import (
+	"bufio"
 	"bytes"
 	"errors"
 	"fmt"
@@ -44,9 +45,7 @@ type nameCounter struct {
 }
 
 func (c *nameCounter) Write(data []byte) (int, error) {
-	if len(data) < maxFileNameSize && bytes.Contains(data, []byte("OPTIONS-")) {
-		c.count.Add(1)
-	}
+	c.count.Add(int64(bytes.Count(data, []byte("OPTIONS-"))))
 	return c.image.Write(data)
 }
 
@@ -59,7 +58,9 @@ func TestExportKeepsSendingWhileItsVerificationAdvances(t *testing.T) {
 	}
 	testutil.RequireNoError(t, batch.Commit(false))
 	var counter nameCounter
-	testutil.RequireNoError(t, store.Export(&counter, func(image kv.Reader) (err error) {
+	// A peer's transfer has a buffer too.
+	buffered := bufio.NewWriterSize(&counter, 16<<20)
+	testutil.RequireNoError(t, store.Export(buffered, func(image kv.Reader) (err error) {
 		for deadline := time.Now().Add(time.Minute); counter.count.Load() < 3 && err == nil; {
 			if err = image.Scan(nil, nil, func(_, _ []byte) bool { return true }); time.Now().After(deadline) {
 				return errors.New("the export sent nothing during its verification")
@@ -67,7 +68,7 @@ func TestExportKeepsSendingWhileItsVerificationAdvances(t *testing.T) {
 		}
 		return err
 	}))
-	testutil.RequireNoError(t, volume.Import("b", &counter.image))
+	testutil.RequireNoError(t, errors.Join(buffered.Flush(), volume.Import("b", &counter.image)))
 	imported, err := volume.Open("b", kv.ProfileState)
 	testutil.RequireNoError(t, err)
 	defer imported.Close()
