@@ -225,6 +225,7 @@ func TestApplyChangesTheScopesOfATenantAndTheDelegatesOfAnEntitlement(t *testing
 	content := f.editExample(`"svc:gateway"}`, `"svc:gateway", scopes: "services/**"}`, "max_ttl: 12h", "max_ttl: 12h, name_prefix: pay.",
 		"required_approvals: 1", "required_approvals: 1\n    delegates: bot:*")
 	f.applyFile(content, "", "delegates: + bot:*", "name_prefix: pay.", "scopes: + {resource: services/**}")
+	f.applyFile(strings.Replace(content, "groups:\n", "groups:\n  - name: pay.bots\n", 1), "", "1 to create")
 	f.applyFile(strings.Replace(content, "pay.", "payments.", 1), "", "1 to update")
 	f.applyFile(f.example, "", "3 to update")
 }

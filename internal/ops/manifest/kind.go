@@ -44,6 +44,7 @@ var (
 var undeclaredFields = []protoreflect.Name{
 	"operation_id", "owner", "import_options", "create_only", "creator", "updater", "issuer", "author", "entitlement_id", "grant_id",
 	"created_index", "changed_index", "deleted_index", "deleted", "deleted_groups", "has_wildcards", "revision", "narrowed_revision",
+	"belongs_to_tenant",
 }
 
 // ListFields returns the fields of message that a configuration can set.

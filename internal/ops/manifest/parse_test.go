@@ -3,6 +3,7 @@ package manifest
 import (
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -27,6 +28,24 @@ func TestEquivalentSpellingsGiveTheSameItems(t *testing.T) {
 		testutil.RequireNoError(t, err)
 		testutil.RequireEqual(t, "item count", len(file.Items), 1)
 		testutil.RequireEqual(t, "item", fmt.Sprint(file.Items[0].GetKey(), " ", flattenSpec(file.Items[0].Spec)), expected)
+	}
+}
+
+// A new field of the API becomes a key of files and of Terraform. One that the cluster sets would be a permanent difference.
+func TestEveryDeclaredFieldIsOneThatAPlanWrites(t *testing.T) {
+	for kind, expected := range map[*Kind]string{
+		Group:      "admins description name",
+		ActionSet:  "actions name",
+		Condition:  "expression name required_groups",
+		DenyRule:   "action_sets actions except_groups expires_at name not_before reason resource ttl",
+		Role:       "group role scopes subject",
+		Membership: "expires_at group member_group not_before reason subject ttl",
+		Grant:      "action_sets actions condition delegation_depth expires_at group not_before reason resource subject ttl",
+		Entitlement: "action_sets actions additional_resources approval_timeout approvers break_glass delegates description " +
+			"max_sign_in_age max_ttl name requesters required_approvals resource ticket_pattern",
+	} {
+		names := slices.Sorted(slices.Values(listFieldNames(kind.prototype.ProtoReflect())))
+		testutil.RequireEqual(t, kind.Name+" fields that undeclaredFields lacks", strings.Join(names, " "), expected)
 	}
 }
 
