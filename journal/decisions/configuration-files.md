@@ -52,3 +52,5 @@ on a machine with a load average above 70. Each figure is the wall time of one c
 | Every grant changed | 120,000 | 10.4 s |
 | Everything pruned | 100,008 | 5.4 s |
 | Applied again, reusing 2,000 names | 138,008 | 13.9 s |
+
+An apply that was interrupted after 10,000 items continued in a second run, during which the replica `a1` was killed. A third run found no difference, and so no duplicate grant.
