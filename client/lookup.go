@@ -2,14 +2,17 @@ package client
 
 import (
 	"context"
+	"errors"
 	"iter"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	pb "polaris.example/grantd/api/grantdv1"
 )
 
 // ListSubjects returns one page of the subjects that may perform an action on a resource.
 func (c *Client) ListSubjects(ctx context.Context, request *pb.ListSubjectsRequest) (*pb.ListSubjectsResponse, error) {
-	return callEachOnce[pb.ListSubjectsResponse](ctx, c, pb.PermissionService_ListSubjects_FullMethodName, request)
+	return callLookup[pb.ListSubjectsResponse](ctx, c, pb.PermissionService_ListSubjects_FullMethodName, request)
 }
 
 // ListAllSubjects iterates over the results of every page, and ends after an error.
@@ -19,7 +22,7 @@ func (c *Client) ListAllSubjects(ctx context.Context, request *pb.ListSubjectsRe
 
 // ListResources returns one page of the patterns on which a subject may perform an action.
 func (c *Client) ListResources(ctx context.Context, request *pb.ListResourcesRequest) (*pb.ListResourcesResponse, error) {
-	return callEachOnce[pb.ListResourcesResponse](ctx, c, pb.PermissionService_ListResources_FullMethodName, request)
+	return callLookup[pb.ListResourcesResponse](ctx, c, pb.PermissionService_ListResources_FullMethodName, request)
 }
 
 // ListAllResources iterates over the results of every page, and ends after an error.
@@ -36,4 +39,16 @@ func (c *Client) ListActions(ctx context.Context, request *pb.ListActionsRequest
 // Deny rules can exclude actions from a result "*". Only [Client.ListActions] reports those.
 func (c *Client) ListAllActions(ctx context.Context, request *pb.ListActionsRequest) iter.Seq2[string, error] {
 	return iteratePages(ctx, request, c.ListActions, (*pb.ListActionsResponse).GetActions)
+}
+
+// timedLookup is the request or the response of a lookup that can be about the past.
+type timedLookup interface{ GetAt() *timestamppb.Timestamp }
+
+// callLookup refuses the present answer that a replica of version 0.4.0 gives to a question about the past.
+func callLookup[Response any](ctx context.Context, c *Client, method string, request timedLookup) (*Response, error) {
+	response, err := callEachOnce[Response](ctx, c, method, request)
+	if err == nil && request.GetAt() != nil && any(response).(timedLookup).GetAt() == nil {
+		return nil, errors.New("the replica ignored the field at; past lookups need version 0.5.0 on every node")
+	}
+	return response, err
 }

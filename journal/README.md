@@ -118,6 +118,7 @@ The [glossary](../docs/glossary.md) defines the terms. An entry's figures, names
 |  | [node-split](decisions/node-split.md) | How is the protocol's node divided? |
 |  | [write-declarations](decisions/write-declarations.md) | Where is a kind of write declared, so that no layer can forget it? |
 |  | [grant-representation](decisions/grant-representation.md) | What keeps a boundary from dropping a field of a grant? |
+|  | [past-lookups](decisions/past-lookups.md) | How does a lookup answer as of a past time? |
 |  | [tenants](decisions/tenants.md) | How are checkers, auditors, names and token issuers kept apart? |
 |  | [authorization-table](decisions/authorization-table.md) | Where is it declared what each role permits? |
 |  | [deny-rules-and-conditions](decisions/deny-rules-and-conditions.md) | How do restrictions of grants stay linearizable? |

@@ -37,7 +37,9 @@ type ListSubjectsRequest struct {
 	// Lists a subject once for each grant that allows it. action is then optional.
 	AllGrants bool `protobuf:"varint,6,opt,name=all_grants,json=allGrants,proto3" json:"all_grants,omitempty"`
 	// That of CheckRequest. Without it, all_grants also lists the grants whose conditions need one.
-	Context       *structpb.Struct `protobuf:"bytes,7,opt,name=context,proto3" json:"context,omitempty"`
+	Context *structpb.Struct `protobuf:"bytes,7,opt,name=context,proto3" json:"context,omitempty"`
+	// Answers as of this past time, from the audit log. Requires the auditor role. A time that is not retained gets FAILED_PRECONDITION.
+	At            *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=at,proto3" json:"at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -121,6 +123,13 @@ func (x *ListSubjectsRequest) GetContext() *structpb.Struct {
 	return nil
 }
 
+func (x *ListSubjectsRequest) GetAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.At
+	}
+	return nil
+}
+
 type ListSubjectsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Each subject once, with groups expanded, in no particular order.
@@ -130,8 +139,12 @@ type ListSubjectsResponse struct {
 	Index         uint64 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
 	// A condition needed a key that the context lacks, so other contexts may allow more.
 	ContextMissing bool `protobuf:"varint,5,opt,name=context_missing,json=contextMissing,proto3" json:"context_missing,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// That of the request. Version 0.4.0 ignores that field over gRPC, and does not set this one.
+	At *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=at,proto3" json:"at,omitempty"`
+	// With at: the page is empty because the replica is still reading the audit log.
+	IsPreparing   bool `protobuf:"varint,7,opt,name=is_preparing,json=isPreparing,proto3" json:"is_preparing,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListSubjectsResponse) Reset() {
@@ -192,6 +205,20 @@ func (x *ListSubjectsResponse) GetContextMissing() bool {
 	return false
 }
 
+func (x *ListSubjectsResponse) GetAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.At
+	}
+	return nil
+}
+
+func (x *ListSubjectsResponse) GetIsPreparing() bool {
+	if x != nil {
+		return x.IsPreparing
+	}
+	return false
+}
+
 // ListResourcesRequest asks on which resources a subject may perform an action now.
 type ListResourcesRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -205,7 +232,9 @@ type ListResourcesRequest struct {
 	// Lists a pattern once for each grant that allows it. action is then optional.
 	AllGrants bool `protobuf:"varint,6,opt,name=all_grants,json=allGrants,proto3" json:"all_grants,omitempty"`
 	// That of CheckRequest. Without it, all_grants also lists the grants whose conditions need one.
-	Context       *structpb.Struct `protobuf:"bytes,7,opt,name=context,proto3" json:"context,omitempty"`
+	Context *structpb.Struct `protobuf:"bytes,7,opt,name=context,proto3" json:"context,omitempty"`
+	// Answers as of this past time, from the audit log. Requires the auditor role. A time that is not retained gets FAILED_PRECONDITION.
+	At            *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=at,proto3" json:"at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -289,6 +318,13 @@ func (x *ListResourcesRequest) GetContext() *structpb.Struct {
 	return nil
 }
 
+func (x *ListResourcesRequest) GetAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.At
+	}
+	return nil
+}
+
 type ListResourcesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Each pattern once, as it was granted, in no particular order.
@@ -298,8 +334,12 @@ type ListResourcesResponse struct {
 	Index         uint64 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
 	// A condition needed a key that the context lacks, so other contexts may allow more.
 	ContextMissing bool `protobuf:"varint,5,opt,name=context_missing,json=contextMissing,proto3" json:"context_missing,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// That of the request. Version 0.4.0 ignores that field over gRPC, and does not set this one.
+	At *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=at,proto3" json:"at,omitempty"`
+	// With at: the page is empty because the replica is still reading the audit log.
+	IsPreparing   bool `protobuf:"varint,7,opt,name=is_preparing,json=isPreparing,proto3" json:"is_preparing,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListResourcesResponse) Reset() {
@@ -356,6 +396,20 @@ func (x *ListResourcesResponse) GetIndex() uint64 {
 func (x *ListResourcesResponse) GetContextMissing() bool {
 	if x != nil {
 		return x.ContextMissing
+	}
+	return false
+}
+
+func (x *ListResourcesResponse) GetAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.At
+	}
+	return nil
+}
+
+func (x *ListResourcesResponse) GetIsPreparing() bool {
+	if x != nil {
+		return x.IsPreparing
 	}
 	return false
 }
@@ -792,7 +846,7 @@ var File_grantd_v1_lookup_proto protoreflect.FileDescriptor
 
 const file_grantd_v1_lookup_proto_rawDesc = "" +
 	"\n" +
-	"\x16grantd/v1/lookup.proto\x12\tgrantd.v1\x1a\x1cgoogle/protobuf/struct.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xfe\x01\n" +
+	"\x16grantd/v1/lookup.proto\x12\tgrantd.v1\x1a\x1cgoogle/protobuf/struct.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xaa\x02\n" +
 	"\x13ListSubjectsRequest\x12\x1a\n" +
 	"\bresource\x18\x01 \x01(\tR\bresource\x12\x16\n" +
 	"\x06action\x18\x02 \x01(\tR\x06action\x12%\n" +
@@ -802,12 +856,15 @@ const file_grantd_v1_lookup_proto_rawDesc = "" +
 	"page_token\x18\x05 \x01(\tR\tpageToken\x12\x1d\n" +
 	"\n" +
 	"all_grants\x18\x06 \x01(\bR\tallGrants\x121\n" +
-	"\acontext\x18\a \x01(\v2\x17.google.protobuf.StructR\acontext\"\xac\x01\n" +
+	"\acontext\x18\a \x01(\v2\x17.google.protobuf.StructR\acontext\x12*\n" +
+	"\x02at\x18\b \x01(\v2\x1a.google.protobuf.TimestampR\x02at\"\xfb\x01\n" +
 	"\x14ListSubjectsResponse\x12-\n" +
 	"\bsubjects\x18\x01 \x03(\v2\x11.grantd.v1.AccessR\bsubjects\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12'\n" +
-	"\x0fcontext_missing\x18\x05 \x01(\bR\x0econtextMissing\"\xee\x01\n" +
+	"\x0fcontext_missing\x18\x05 \x01(\bR\x0econtextMissing\x12*\n" +
+	"\x02at\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\x02at\x12!\n" +
+	"\fis_preparing\x18\a \x01(\bR\visPreparing\"\x9a\x02\n" +
 	"\x14ListResourcesRequest\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x16\n" +
 	"\x06action\x18\x02 \x01(\tR\x06action\x12\x16\n" +
@@ -817,12 +874,15 @@ const file_grantd_v1_lookup_proto_rawDesc = "" +
 	"page_token\x18\x05 \x01(\tR\tpageToken\x12\x1d\n" +
 	"\n" +
 	"all_grants\x18\x06 \x01(\bR\tallGrants\x121\n" +
-	"\acontext\x18\a \x01(\v2\x17.google.protobuf.StructR\acontext\"\xaf\x01\n" +
+	"\acontext\x18\a \x01(\v2\x17.google.protobuf.StructR\acontext\x12*\n" +
+	"\x02at\x18\b \x01(\v2\x1a.google.protobuf.TimestampR\x02at\"\xfe\x01\n" +
 	"\x15ListResourcesResponse\x12/\n" +
 	"\tresources\x18\x01 \x03(\v2\x11.grantd.v1.AccessR\tresources\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12'\n" +
-	"\x0fcontext_missing\x18\x05 \x01(\bR\x0econtextMissing\"\xb9\x01\n" +
+	"\x0fcontext_missing\x18\x05 \x01(\bR\x0econtextMissing\x12*\n" +
+	"\x02at\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\x02at\x12!\n" +
+	"\fis_preparing\x18\a \x01(\bR\visPreparing\"\xb9\x01\n" +
 	"\x12ListActionsRequest\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x1a\n" +
 	"\bresource\x18\x02 \x01(\tR\bresource\x12\x1b\n" +
@@ -894,19 +954,23 @@ var file_grantd_v1_lookup_proto_goTypes = []any{
 }
 var file_grantd_v1_lookup_proto_depIdxs = []int32{
 	9,  // 0: grantd.v1.ListSubjectsRequest.context:type_name -> google.protobuf.Struct
-	6,  // 1: grantd.v1.ListSubjectsResponse.subjects:type_name -> grantd.v1.Access
-	9,  // 2: grantd.v1.ListResourcesRequest.context:type_name -> google.protobuf.Struct
-	6,  // 3: grantd.v1.ListResourcesResponse.resources:type_name -> grantd.v1.Access
-	9,  // 4: grantd.v1.ListActionsRequest.context:type_name -> google.protobuf.Struct
-	8,  // 5: grantd.v1.Access.path:type_name -> grantd.v1.PathLink
-	10, // 6: grantd.v1.Access.expires_at:type_name -> google.protobuf.Timestamp
-	7,  // 7: grantd.v1.Access.exclusions:type_name -> grantd.v1.Exclusion
-	10, // 8: grantd.v1.PathLink.expires_at:type_name -> google.protobuf.Timestamp
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	10, // 1: grantd.v1.ListSubjectsRequest.at:type_name -> google.protobuf.Timestamp
+	6,  // 2: grantd.v1.ListSubjectsResponse.subjects:type_name -> grantd.v1.Access
+	10, // 3: grantd.v1.ListSubjectsResponse.at:type_name -> google.protobuf.Timestamp
+	9,  // 4: grantd.v1.ListResourcesRequest.context:type_name -> google.protobuf.Struct
+	10, // 5: grantd.v1.ListResourcesRequest.at:type_name -> google.protobuf.Timestamp
+	6,  // 6: grantd.v1.ListResourcesResponse.resources:type_name -> grantd.v1.Access
+	10, // 7: grantd.v1.ListResourcesResponse.at:type_name -> google.protobuf.Timestamp
+	9,  // 8: grantd.v1.ListActionsRequest.context:type_name -> google.protobuf.Struct
+	8,  // 9: grantd.v1.Access.path:type_name -> grantd.v1.PathLink
+	10, // 10: grantd.v1.Access.expires_at:type_name -> google.protobuf.Timestamp
+	7,  // 11: grantd.v1.Access.exclusions:type_name -> grantd.v1.Exclusion
+	10, // 12: grantd.v1.PathLink.expires_at:type_name -> google.protobuf.Timestamp
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_grantd_v1_lookup_proto_init() }

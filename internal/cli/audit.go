@@ -18,7 +18,8 @@ import (
 
 func newAuditCommand() *cobra.Command {
 	return newGroupCommand("audit", "Query, export and verify the audit log",
-		newAuditListCommand(), newAuditExportCommand(), newAuditVerifyCommand(), newAuditStatusCommand(), newAuditRetentionCommand())
+		newAuditListCommand(), newAuditDecisionsCommand(),
+		newAuditExportCommand(), newAuditVerifyCommand(), newAuditStatusCommand(), newAuditRetentionCommand())
 }
 
 func newAuditListCommand() *cobra.Command {

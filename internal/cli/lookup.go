@@ -25,8 +25,10 @@ func newListSubjectsCommand() *cobra.Command {
 	flags.StringVar(&request.SubjectPrefix, "subject-prefix", "", "only subjects that start with this `text`")
 	addAllGrantsFlag(command, &request.AllGrants)
 	addContextFlag(command, func(parsed client.CheckContext) { request.Context = parsed.ToProto() })
+	at := addAtFlag(command)
 	bindLookupOperands(command, "action", "resource")
 	return newClientCommand(command, func(ctx context.Context, s *session) error {
+		request.At = at.timestamp
 		pages := walkLookupPages(ctx, command, s.client.ListSubjects, request, &request.PageToken)
 		return printAccesses(s.printer, "subjects", walkAccesses(pages, (*pb.ListSubjectsResponse).GetSubjects), request.AllGrants)
 	})
@@ -44,8 +46,10 @@ func newListResourcesCommand() *cobra.Command {
 	flags.StringVar(&request.Within, "within", "", "only patterns that have a path in common with this `pattern`")
 	addAllGrantsFlag(command, &request.AllGrants)
 	addContextFlag(command, func(parsed client.CheckContext) { request.Context = parsed.ToProto() })
+	at := addAtFlag(command)
 	bindLookupOperands(command, "subject", "action")
 	return newClientCommand(command, func(ctx context.Context, s *session) error {
+		request.At = at.timestamp
 		pages := walkLookupPages(ctx, command, s.client.ListResources, request, &request.PageToken)
 		return printAccesses(s.printer, "resources", walkAccesses(pages, (*pb.ListResourcesResponse).GetResources), request.AllGrants)
 	})
@@ -93,6 +97,12 @@ func bindLookupOperands(command *cobra.Command, names ...string) {
 		}
 		return bindWithAction(command, arguments)
 	}
+}
+
+func addAtFlag(command *cobra.Command) *timeValue {
+	at := &timeValue{}
+	command.Flags().Var(at, "at", "answer as of this past RFC 3339 time")
+	return at
 }
 
 func addAllGrantsFlag(command *cobra.Command, listsAllGrants *bool) {

@@ -65,7 +65,7 @@ var boundedReads = []boundedRead{
 // runRead returns the steps of the read, and its error.
 func (s *expensiveState) runRead(read boundedRead, yield func(isExpensive bool) error) (int, error) {
 	snapshot := s.OpenTables()
-	reader := queries.NewReader(snapshot, auditlog.NoArchive{}, &auditlog.InheritanceCache{})
+	reader := queries.NewReader(snapshot, auditlog.NoArchive{}, &queries.Histories{})
 	reader.SetYield(yield)
 	method := reflect.ValueOf(reader).MethodByName(read.method)
 	request := reflect.New(method.Type().In(1).Elem())

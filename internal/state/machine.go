@@ -42,7 +42,7 @@ type Machine struct {
 	index    *index.Index
 	feedLog  *feed.Log
 	// auditHistories is not replicated, and changes no result.
-	auditHistories auditlog.InheritanceCache
+	auditHistories queries.Histories
 
 	// commitMutex makes a commit and the publication of its summary one step for NewReader.
 	commitMutex sync.Mutex

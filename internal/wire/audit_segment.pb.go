@@ -40,8 +40,17 @@ type SegmentHeader struct {
 	// uncompressed size if the segment has no successful write, or an earlier release sealed it.
 	RefusedBytes      uint64 `protobuf:"varint,10,opt,name=refused_bytes,json=refusedBytes,proto3" json:"refused_bytes,omitempty"`
 	HasUnknownCascade bool   `protobuf:"varint,11,opt,name=has_unknown_cascade,json=hasUnknownCascade,proto3" json:"has_unknown_cascade,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The filter has the keys of past lookups, and has_policy_change is meaningful.
+	HasValidityKeys bool `protobuf:"varint,12,opt,name=has_validity_keys,json=hasValidityKeys,proto3" json:"has_validity_keys,omitempty"`
+	// A record changes an action set, a condition or a deny rule, creates an entitlement with action sets, or deletes a group.
+	HasPolicyChange bool `protobuf:"varint,13,opt,name=has_policy_change,json=hasPolicyChange,proto3" json:"has_policy_change,omitempty"`
+	// Set only in a part of a baseline: the audit record after which the baseline was saved.
+	BaselineSequence   uint64 `protobuf:"varint,14,opt,name=baseline_sequence,json=baselineSequence,proto3" json:"baseline_sequence,omitempty"`
+	IsLastBaselinePart bool   `protobuf:"varint,15,opt,name=is_last_baseline_part,json=isLastBaselinePart,proto3" json:"is_last_baseline_part,omitempty"`
+	// The latest end of a changed grant that is to everyone, or whose pattern starts with a wildcard. Lookups do not probe the filter for those.
+	BroadGrantsEndUnixNanos int64 `protobuf:"fixed64,16,opt,name=broad_grants_end_unix_nanos,json=broadGrantsEndUnixNanos,proto3" json:"broad_grants_end_unix_nanos,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *SegmentHeader) Reset() {
@@ -149,6 +158,41 @@ func (x *SegmentHeader) GetHasUnknownCascade() bool {
 		return x.HasUnknownCascade
 	}
 	return false
+}
+
+func (x *SegmentHeader) GetHasValidityKeys() bool {
+	if x != nil {
+		return x.HasValidityKeys
+	}
+	return false
+}
+
+func (x *SegmentHeader) GetHasPolicyChange() bool {
+	if x != nil {
+		return x.HasPolicyChange
+	}
+	return false
+}
+
+func (x *SegmentHeader) GetBaselineSequence() uint64 {
+	if x != nil {
+		return x.BaselineSequence
+	}
+	return 0
+}
+
+func (x *SegmentHeader) GetIsLastBaselinePart() bool {
+	if x != nil {
+		return x.IsLastBaselinePart
+	}
+	return false
+}
+
+func (x *SegmentHeader) GetBroadGrantsEndUnixNanos() int64 {
+	if x != nil {
+		return x.BroadGrantsEndUnixNanos
+	}
+	return 0
 }
 
 // SegmentRecord is an audit record, and what its revocations ended by cascade. The hash covers only the record.
@@ -271,7 +315,7 @@ var File_grantd_wire_v1_audit_segment_proto protoreflect.FileDescriptor
 
 const file_grantd_wire_v1_audit_segment_proto_rawDesc = "" +
 	"\n" +
-	"\"grantd/wire/v1/audit_segment.proto\x12\x0egrantd.wire.v1\x1a\x15grantd/v1/audit.proto\"\xc8\x03\n" +
+	"\"grantd/wire/v1/audit_segment.proto\x12\x0egrantd.wire.v1\x1a\x15grantd/v1/audit.proto\"\xbe\x05\n" +
 	"\rSegmentHeader\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12%\n" +
 	"\x0efirst_sequence\x18\x02 \x01(\x04R\rfirstSequence\x12#\n" +
@@ -285,7 +329,12 @@ const file_grantd_wire_v1_audit_segment_proto_rawDesc = "" +
 	"\x12filter_block_count\x18\t \x01(\rR\x10filterBlockCount\x12#\n" +
 	"\rrefused_bytes\x18\n" +
 	" \x01(\x04R\frefusedBytes\x12.\n" +
-	"\x13has_unknown_cascade\x18\v \x01(\bR\x11hasUnknownCascade\"\xae\x01\n" +
+	"\x13has_unknown_cascade\x18\v \x01(\bR\x11hasUnknownCascade\x12*\n" +
+	"\x11has_validity_keys\x18\f \x01(\bR\x0fhasValidityKeys\x12*\n" +
+	"\x11has_policy_change\x18\r \x01(\bR\x0fhasPolicyChange\x12+\n" +
+	"\x11baseline_sequence\x18\x0e \x01(\x04R\x10baselineSequence\x121\n" +
+	"\x15is_last_baseline_part\x18\x0f \x01(\bR\x12isLastBaselinePart\x12<\n" +
+	"\x1bbroad_grants_end_unix_nanos\x18\x10 \x01(\x10R\x17broadGrantsEndUnixNanos\"\xae\x01\n" +
 	"\rSegmentRecord\x12.\n" +
 	"\x06record\x18\x01 \x01(\v2\x16.grantd.v1.AuditRecordR\x06record\x12=\n" +
 	"\fcascade_ends\x18\x02 \x03(\v2\x1a.grantd.wire.v1.CascadeEndR\vcascadeEnds\x12.\n" +

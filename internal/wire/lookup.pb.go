@@ -33,8 +33,10 @@ type LookupToken struct {
 	Grantee        string   `protobuf:"bytes,5,opt,name=grantee,proto3" json:"grantee,omitempty"`
 	GrantKey       []byte   `protobuf:"bytes,6,opt,name=grant_key,json=grantKey,proto3" json:"grant_key,omitempty"`
 	MemberPosition []uint64 `protobuf:"varint,7,rep,packed,name=member_position,json=memberPosition,proto3" json:"member_position,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The pages of a past lookup that had is_preparing.
+	PreparationCount uint32 `protobuf:"varint,8,opt,name=preparation_count,json=preparationCount,proto3" json:"preparation_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *LookupToken) Reset() {
@@ -116,11 +118,18 @@ func (x *LookupToken) GetMemberPosition() []uint64 {
 	return nil
 }
 
+func (x *LookupToken) GetPreparationCount() uint32 {
+	if x != nil {
+		return x.PreparationCount
+	}
+	return 0
+}
+
 var File_grantd_wire_v1_lookup_proto protoreflect.FileDescriptor
 
 const file_grantd_wire_v1_lookup_proto_rawDesc = "" +
 	"\n" +
-	"\x1bgrantd/wire/v1/lookup.proto\x12\x0egrantd.wire.v1\"\x82\x02\n" +
+	"\x1bgrantd/wire/v1/lookup.proto\x12\x0egrantd.wire.v1\"\xaf\x02\n" +
 	"\vLookupToken\x12!\n" +
 	"\frequest_hash\x18\x01 \x01(\x06R\vrequestHash\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12.\n" +
@@ -128,7 +137,8 @@ const file_grantd_wire_v1_lookup_proto_rawDesc = "" +
 	"\x11latest_unix_nanos\x18\x04 \x01(\x10R\x0flatestUnixNanos\x12\x18\n" +
 	"\agrantee\x18\x05 \x01(\tR\agrantee\x12\x1b\n" +
 	"\tgrant_key\x18\x06 \x01(\fR\bgrantKey\x12'\n" +
-	"\x0fmember_position\x18\a \x03(\x04R\x0ememberPositionB&Z$polaris.example/grantd/internal/wireb\x06proto3"
+	"\x0fmember_position\x18\a \x03(\x04R\x0ememberPosition\x12+\n" +
+	"\x11preparation_count\x18\b \x01(\rR\x10preparationCountB&Z$polaris.example/grantd/internal/wireb\x06proto3"
 
 var (
 	file_grantd_wire_v1_lookup_proto_rawDescOnce sync.Once

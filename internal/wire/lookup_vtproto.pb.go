@@ -49,6 +49,11 @@ func (m *LookupToken) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PreparationCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PreparationCount))
+		i--
+		dAtA[i] = 0x40
+	}
 	if len(m.MemberPosition) > 0 {
 		var pksize2 int
 		for _, num := range m.MemberPosition {
@@ -141,6 +146,9 @@ func (m *LookupToken) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.PreparationCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PreparationCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -365,6 +373,25 @@ func (m *LookupToken) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field MemberPosition", wireType)
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreparationCount", wireType)
+			}
+			m.PreparationCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PreparationCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

@@ -101,7 +101,7 @@ func (p *page) addSuggestions(view *explanationView, query model.Query) error {
 		addSuggestion(action, known, model.Query{Subject: subject, Action: known, Resource: resource})
 	}
 	listAccesses := func(noun, subject, resource string) ([]*pb.Access, error) {
-		accesses, err := fetchList("", maxListCalls*maxListedCount, p.records.newAccessFetcher(subject, action, resource))
+		accesses, err := fetchList("", maxListCalls*maxListedCount, p.records.newAccessFetcher(subject, action, resource, nil))
 		if accesses.NextPageToken != "" {
 			view.TypoSearchLimits = append(view.TypoSearchLimits, formatCount(len(accesses.Items), noun))
 		}

@@ -1,7 +1,10 @@
 package console
 
 import (
+	"cmp"
 	"slices"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
@@ -47,17 +50,17 @@ func showGrants(p *page) error {
 }
 
 // newAccessFetcher lists the grants that allow subject within the pattern resource, or without
-// a subject those that allow anyone on the path resource. An empty action matches all.
-func (r recordReader) newAccessFetcher(subject, action, resource string) pageFetcher[*pb.Access] {
+// a subject those that allow anyone on the path resource. An empty action matches all. at is nil for the present.
+func (r recordReader) newAccessFetcher(subject, action, resource string, at *timestamppb.Timestamp) pageFetcher[*pb.Access] {
 	return func(pageToken string, pageSize uint32) ([]*pb.Access, string, error) {
 		if subject != "" {
 			response, err := r.permissions.ListResources(r.request.Context(), &pb.ListResourcesRequest{
-				Subject: subject, Action: action, Within: resource, AllGrants: true, PageToken: pageToken, PageSize: pageSize,
+				Subject: subject, Action: action, Within: resource, At: at, AllGrants: true, PageToken: pageToken, PageSize: pageSize,
 			})
 			return response.GetResources(), response.GetNextPageToken(), err
 		}
 		response, err := r.permissions.ListSubjects(r.request.Context(),
-			&pb.ListSubjectsRequest{Action: action, Resource: resource, AllGrants: true, PageToken: pageToken, PageSize: pageSize})
+			&pb.ListSubjectsRequest{Action: action, Resource: resource, At: at, AllGrants: true, PageToken: pageToken, PageSize: pageSize})
 		return response.GetSubjects(), response.GetNextPageToken(), err
 	}
 }
@@ -67,13 +70,14 @@ func (r recordReader) newAccessFetcher(subject, action, resource string) pageFet
 func showLookup(p *page) error {
 	subject, resource := p.GetField("subject"), p.GetField("resource")
 	action, err := parseName("action", p.GetField("action"))
-	if err != nil {
+	at, timeError := p.parseTimeField("at")
+	if err = cmp.Or(err, timeError); err != nil {
 		return p.renderResult("lookup", nil, err)
 	}
 	if subject == "" && (resource == "" || !p.GetAuthority().HasAuditorRole()) {
 		subject = p.Caller.GetSubject()
 	}
-	accesses, err := fetchTable(p, p.records.newAccessFetcher(subject, action, resource))
+	accesses, err := fetchTable(p, p.records.newAccessFetcher(subject, action, resource, at))
 	return p.renderResult("lookup", accesses, err)
 }
 

@@ -66,7 +66,7 @@ func (b subjectViewBuilder) addSubjectAccess(view *subjectView) (err error) {
 	}
 	view.ScheduledGrants = slices.DeleteFunc(slices.Clone(view.Grants.Items),
 		func(g *pb.Grant) bool { return !g.GetNotBefore().AsTime().After(b.Now) })
-	if view.Accesses, err = fetchList("", pageSize, b.records.newAccessFetcher(view.Subject, "", "")); err != nil {
+	if view.Accesses, err = fetchList("", pageSize, b.records.newAccessFetcher(view.Subject, "", "", nil)); err != nil {
 		return err
 	}
 	if view.Nestings, err = b.records.listNestings(view.Subject, ""); err != nil {

@@ -89,6 +89,8 @@ type Archive struct {
 	// files reads options.Directory. Its files implement io.ReaderAt.
 	files   fs.FS
 	catalog atomic.Pointer[catalog]
+	// baselines ascend. They are nil until the directory has been read, and are replaced, never modified.
+	baselines atomic.Pointer[[]*savedBaseline]
 
 	// An export reads one segment in many pages, so the last one stays decoded until it is collected.
 	cacheMutex sync.Mutex
@@ -103,6 +105,7 @@ func New(options Options) *Archive {
 	a := &Archive{options: options, files: os.DirFS(options.Directory)}
 	a.catalog.Store(&catalog{isVoter: true})
 	a.maintainer = maintainer{Archive: a, segmentBytes: segmentBytes, readClock: time.Now, attemptsByLast: map[uint64]fetchAttempt{}}
+	a.maintainer.isStopping = func() bool { return false }
 	a.maintainer.readDiskCapacity = resources.ReadDiskCapacity
 	return a
 }
@@ -111,6 +114,7 @@ func New(options Options) *Archive {
 func (a *Archive) Run(ctx context.Context, cluster Cluster) {
 	pacer := background.Pacer{IsUrgent: func() bool { return a.maintainer.isOverdue() || ctx.Err() != nil }}
 	a.maintainer.cluster, a.maintainer.builder.AfterStep = cluster, pacer.YieldIfDue
+	a.maintainer.isStopping = func() bool { return ctx.Err() != nil }
 	for ctx.Err() == nil {
 		if hasProgressed := a.maintainer.runStep(); !hasProgressed {
 			select {

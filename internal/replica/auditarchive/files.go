@@ -135,6 +135,9 @@ func ignoreAbsence(err error) error {
 
 // readSegment calls read with the file of header. If the file is absent or read fails, the segment will be fetched again.
 func (a *Archive) readSegment(header *wire.SegmentHeader, read func(fs.File) error) error {
+	if header.BaselineSequence != 0 {
+		return a.readBaselinePart(header, read)
+	}
 	file, err := a.files.Open(getFileName(header))
 	if err == nil {
 		defer file.Close()

@@ -51,6 +51,10 @@ type maintainer struct {
 
 	readDiskCapacity func(directory string) (resources.Capacity, error)
 
+	isStopping func() bool
+	// nextBaselineAt is the earliest time of the next attempt to save a baseline.
+	nextBaselineAt time.Time
+
 	isListed bool
 	// segments is replaced, never modified, because catalogs share it.
 	segments       []*segment
@@ -74,17 +78,29 @@ func (m *maintainer) getPollInterval() time.Duration {
 	return pollInterval + time.Duration(len(m.segments))*pollIntervalPerSegment
 }
 
-// runStep seals at most one segment or fetches a few, and reports whether it did.
+// runStep reports whether it has sealed or fetched a segment. Otherwise it maintains the baselines.
 func (m *maintainer) runStep() (hasProgressed bool) {
+	hasProgressed, isIdle := m.advanceSegments()
+	if !isIdle || m.cluster == nil {
+		return hasProgressed
+	}
+	if err := m.maintainBaselines(); err != nil && !m.isStopping() {
+		m.options.Logger.Warn("cannot maintain the baselines of past lookups", "error", err)
+	}
+	return false
+}
+
+// advanceSegments seals at most one segment or fetches a few. isIdle is true if this node is a voter that had neither to do.
+func (m *maintainer) advanceSegments() (hasProgressed, isIdle bool) {
 	reader := m.cluster.NewReader()
 	if reader == nil {
-		return false
+		return false, false
 	}
 	m.summary = reader.GetSummary()
 	if !membership.FindNode(m.summary.Nodes, m.options.Node).GetVoter() {
 		m.catalog.Store(&catalog{})
 		_ = reader.Close() // Closing a snapshot loses nothing.
-		return false
+		return false, false
 	}
 	isDue, err := m.readDueRecords(reader.OpenAuditLog())
 	if err = cmp.Or(err, reader.Close()); err != nil {
@@ -92,14 +108,15 @@ func (m *maintainer) runStep() (hasProgressed bool) {
 		failed := *m.catalog.Load()
 		failed.status = &pb.AuditArchiveStatus{Error: m.lastError}
 		m.catalog.Store(&failed)
-		return false
+		return false, false
 	}
 	if isDue {
 		err = m.sealRecords()
 		hasProgressed = err == nil
 	}
 	gaps := m.publishCatalog(err)
-	return hasProgressed || m.fetchGaps(gaps)
+	hasProgressed = hasProgressed || m.fetchGaps(gaps)
+	return hasProgressed, !hasProgressed && err == nil
 }
 
 func (m *maintainer) logError(err error) {
@@ -232,6 +249,9 @@ func (m *maintainer) deleteOldSegments(status *pb.AuditArchiveStatus) (err error
 	expiredCount := m.countExpiredSegments()
 	for _, s := range m.segments {
 		status.SizeBytes += s.getChargedBytes()
+	}
+	for _, b := range m.getBaselines() {
+		status.SizeBytes += b.sizeBytes
 	}
 	var maxBytes uint64
 	if status.BudgetBytes, maxBytes, err = m.getSizeLimits(status.SizeBytes); err != nil {

@@ -23,6 +23,9 @@ const (
 	// One buffer holds 80 times the checks of one flush interval at 8,000 checks/s.
 	maxBufferedDecisions = 1 << 16
 	maxBufferedTextBytes = 8 << 20
+	// traceIDKey is the key of a check's context that the log records. The other keys can be personal data.
+	traceIDKey      = "trace_id"
+	maxTraceIDBytes = 256
 )
 
 // Decision is one answered check. Log copies its strings.
@@ -43,15 +46,15 @@ type decisionBuffer struct {
 }
 
 type decisionEntry struct {
-	// textEnds has the ends in text of the caller, subject, action, resource and reason.
-	textEnds [5]int32
+	// textEnds has the ends in text of the caller, subject, action, resource, reason and trace ID.
+	textEnds [6]int32
 	grantID  model.ID
 	index    uint64
 	interval model.Interval
 }
 
-// decisionLine is the format of the file.
-type decisionLine struct {
+// Line is the format of the file.
+type Line struct {
 	Earliest string `json:"earliest,omitempty"`
 	Latest   string `json:"latest,omitempty"`
 	Caller   string `json:"caller"`
@@ -61,6 +64,9 @@ type decisionLine struct {
 	Reason   string `json:"reason"`
 	GrantID  string `json:"grant_id,omitempty"`
 	Index    uint64 `json:"index,omitempty"`
+	TraceID  string `json:"trace_id,omitempty"`
+	// DroppedCount is set in a line of its own, which stands for that many missing decisions.
+	DroppedCount uint64 `json:"dropped_count,omitempty"`
 }
 
 // Log appends decisions to a file of JSON Lines. A check only copies its
@@ -93,6 +99,13 @@ func Open(path string, logger *slog.Logger) (*Log, error) {
 // GetDroppedCount returns the number of decisions that are missing from the file.
 func (l *Log) GetDroppedCount() uint64 { return l.droppedCount.Load() }
 
+func findTraceID(checkContext model.Context) string {
+	if id, _ := checkContext.FindValue(traceIDKey).(string); len(id) <= maxTraceIDBytes {
+		return id
+	}
+	return ""
+}
+
 // AddDecisions buffers count decisions, which getDecision returns by position.
 func (l *Log) AddDecisions(count int, getDecision func(position int) Decision) {
 	l.mutex.Lock()
@@ -105,7 +118,8 @@ func (l *Log) AddDecisions(count int, getDecision func(position int) Decision) {
 		}
 		d := getDecision(position)
 		entry := decisionEntry{grantID: d.GrantID, index: d.Index, interval: d.Interval}
-		for field, text := range [...]string{d.Caller, d.Query.Subject, d.Query.Action, d.Query.Resource, d.Reason} {
+		traceID := findTraceID(d.Query.Context)
+		for field, text := range [...]string{d.Caller, d.Query.Subject, d.Query.Action, d.Query.Resource, d.Reason, traceID} {
 			buffer.text = append(buffer.text, text...)
 			entry.textEnds[field] = int32(len(buffer.text))
 		}
@@ -149,14 +163,14 @@ func (l *Log) writeFile() error {
 	if err != nil {
 		return fmt.Errorf("open the decision log: %w", err)
 	}
-	// output keeps its first error for Flush, and a decisionLine always encodes.
+	// output keeps its first error for Flush, and a Line always encodes.
 	output := lineWriter{bufio.NewWriterSize(file, 64<<10)}
 	encoder := json.NewEncoder(output)
 	text, start := string(l.draining.text), int32(0)
-	var line decisionLine
+	var line Line
 	for _, entry := range l.draining.entries {
-		line = decisionLine{GrantID: entry.grantID.String(), Index: entry.index}
-		for field, target := range [...]*string{&line.Caller, &line.Subject, &line.Action, &line.Resource, &line.Reason} {
+		line = Line{GrantID: entry.grantID.String(), Index: entry.index}
+		for field, target := range [...]*string{&line.Caller, &line.Subject, &line.Action, &line.Resource, &line.Reason, &line.TraceID} {
 			*target, start = text[start:entry.textEnds[field]], entry.textEnds[field]
 		}
 		if entry.interval != (model.Interval{}) {

@@ -95,3 +95,12 @@ func TestOpenExplainsAMissingDirectory(t *testing.T) {
 		t.Errorf("got error %v, expected one that names the unit's setting", err)
 	}
 }
+
+func TestLineHasTheTraceIDAndNoOtherKeyOfTheContext(t *testing.T) {
+	log, decision := openTestLog(t), testDecision
+	decision.Query.Context, _ = model.ParseContext([]byte(`{"trace_id": "4bf9\n2f", "ip": "10.0.0.1"}`))
+	log.AddDecisions(1, func(int) Decision { return decision })
+	if lines := readLines(t, log); len(lines) != 1 || !strings.HasSuffix(lines[0], `"index":7,"trace_id":"4bf9\n2f"}`) {
+		t.Errorf("the log has %q, expected one line that ends with the trace ID", lines)
+	}
+}

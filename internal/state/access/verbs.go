@@ -36,7 +36,7 @@ var (
 	ListAnyMemberships      = newVerb("list the memberships of other subjects and groups", RoleAuditor).addNamingRoles(RoleAuditor)
 	ListFilteredMemberships = newVerb("list the memberships of one subject or group", RoleProvisioner)
 	ListSubjects            = newVerb("list the subjects that have access", RoleAuditor).addScopedRoles(RoleAuditor)
-	ListAnyResources        = newVerb("list the resources of another subject", RoleAuditor).addScopedRoles(RoleAuditor)
+	ListAnyResources        = newVerb("list the resources of another subject, or of a past time", RoleAuditor).addScopedRoles(RoleAuditor)
 	ListAnyPeople           = newVerb("list other people", RoleAuditor)
 	ListAnyQuotas           = newVerb("list the quotas of other subjects", RoleAuditor)
 	ListAnyRequests         = newVerb("list all requests", RoleAuditor).addScopedRoles(RoleAuditor)

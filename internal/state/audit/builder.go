@@ -50,6 +50,16 @@ type SegmentBuilder struct {
 func EncodeSegment(records []*wire.SegmentRecord, historyID uint64) ([]byte, error) {
 	var b SegmentBuilder
 	b.Reset(historyID)
+	return b.EncodeRecords(records)
+}
+
+// MarkBaselinePart makes the segment a part of the baseline after the record with sequence.
+func (b *SegmentBuilder) MarkBaselinePart(sequence uint64, isLast bool) {
+	b.header.BaselineSequence, b.header.IsLastBaselinePart = sequence, isLast
+}
+
+// EncodeRecords is EncodeSegment for a builder that has just been reset.
+func (b *SegmentBuilder) EncodeRecords(records []*wire.SegmentRecord) ([]byte, error) {
 	b.SetLastHash(records[len(records)-1].Record.Hash)
 	for _, source := range records {
 		record, evidence := source.Record, source.Record.Evidence
@@ -104,6 +114,7 @@ func (b *SegmentBuilder) AddRecord(record []byte, evidence []*pb.ClockEvidence) 
 	})
 	b.recordEnds = append(b.recordEnds, len(b.records))
 
+	b.filter.floor = floor.toTime()
 	events := eventScanner{filter: &b.filter, afterEvent: b.columns.afterMessage, refusals: b.refusals}
 	events.scanRecord(record)
 	if !events.hasSuccess {
@@ -139,11 +150,14 @@ func (b *SegmentBuilder) countMessage() {
 func (b *SegmentBuilder) Encode() ([]byte, error) {
 	for _, record := range b.cascades {
 		b.header.HasUnknownCascade = b.header.HasUnknownCascade || record.HasUnknownCascade
+		b.filter.floor = model.TimeFromProto(record.Record.TimeFloor)
 		for _, end := range record.CascadeEnds {
 			b.scratch = appendMessage(b.scratch[:0], end.Change)
 			b.filter.addChange(parseChange(b.scratch, nil))
 		}
 	}
+	b.header.HasValidityKeys, b.header.HasPolicyChange = true, b.filter.hasPolicyChange
+	b.header.BroadGrantsEndUnixNanos = int64(b.filter.broadGrantsEnd)
 	b.columns.reset()
 	descriptor := (*wire.SegmentRecord)(nil).ProtoReflect().Descriptor()
 	b.visitRecords(func(record []byte) { b.columns.addMessage(&b.columns.root, descriptor, record) })

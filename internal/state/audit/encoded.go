@@ -44,6 +44,7 @@ const (
 	changeCascades     protowire.Number = 11
 	changeGroup        protowire.Number = 20
 	changeMemberGroup  protowire.Number = 21
+	changeActionSets   protowire.Number = 23
 	changeHasWildcards protowire.Number = 25
 
 	timestampSeconds protowire.Number = 1
@@ -58,6 +59,9 @@ type parsedChange struct {
 	kind                                    pb.Change_Kind
 	subject, resource, group, memberGroup   []byte
 	isBreakGlass, isCascading, hasWildcards bool
+	// expiresAt is 0 if the change has none.
+	expiresAt     model.Time
+	hasActionSets bool
 }
 
 // parseChange takes the fields that OmitRepeatedFields has cleared from write, which may be nil.
@@ -74,6 +78,10 @@ func parseChange(encoded, write []byte) (change parsedChange) {
 			change.group = field.Content
 		case changeMemberGroup:
 			change.memberGroup = field.Content
+		case changeExpiresAt:
+			change.expiresAt = parseTimestamp(field.Content).toTime()
+		case changeActionSets:
+			change.hasActionSets = true
 		case changeBreakGlass:
 			change.isBreakGlass = field.Integer != 0
 		case changeCascades:

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"io"
@@ -23,6 +24,8 @@ const (
 	filterFrameBytes = frame.HeaderSize + filterBlockBytes
 	filterBitsPerKey = 16
 	filterProbeCount = 9
+	// Beyond maxSeparateReadCount keys, one read of the whole filter is faster than one read for each.
+	maxSeparateReadCount = 64
 )
 
 // keyKind is the first byte of a filter key.
@@ -92,7 +95,11 @@ type filterBuilder struct {
 	// recentKeys is a direct-mapped cache that drops most repetitions.
 	recentKeys [1024]uint64
 	keyText    []byte
-	blocks     [][filterBlockBytes]byte
+	// floor is that of the record whose changes are being added.
+	floor           model.Time
+	hasPolicyChange bool
+	broadGrantsEnd  model.Time
+	blocks          [][filterBlockBytes]byte
 }
 
 func (b *filterBuilder) reset() {
@@ -100,6 +107,7 @@ func (b *filterBuilder) reset() {
 		b.partitions[position] = keys[:0]
 	}
 	clear(b.recentKeys[:])
+	b.hasPolicyChange, b.broadGrantsEnd = false, 0
 	b.recentKeys[0] = 1 // The key 0 is not cached either.
 }
 
@@ -122,6 +130,7 @@ func (b *filterBuilder) addChange(change parsedChange) {
 		b.addKey(keyGroup, change.group)
 		b.addKey(keyGroup, change.memberGroup)
 	}
+	b.addValidityKeys(change, resource)
 	b.addKey(keySubject, change.subject)
 	b.addKey(keyResource, resource)
 	for end, character := range resource {
@@ -170,10 +179,17 @@ func locateKey(key uint64, blockCount uint32) (block uint64, positions [filterPr
 // MayMatch reads the filter of the segment with the given header, and returns false if no record matches keys.
 func (keys SearchKeys) MayMatch(segment io.ReaderAt, header *wire.SegmentHeader) (bool, error) {
 	for _, alternatives := range keys {
-		isPresent := false
+		isPresent, filterOffset := false, int64(frame.HeaderSize+header.SizeVT())
+		if len(alternatives) > maxSeparateReadCount {
+			start := make([]byte, min(filterOffset+int64(header.FilterBlockCount)*filterFrameBytes, MaxSegmentBytes))
+			if _, err := segment.ReadAt(start, 0); err != nil {
+				return false, fmt.Errorf("read the filter: %w", err)
+			}
+			segment = bytes.NewReader(start)
+		}
 		for _, key := range alternatives {
 			block, positions := locateKey(key, header.FilterBlockCount)
-			offset := int64(frame.HeaderSize+header.SizeVT()) + int64(block)*filterFrameBytes
+			offset := filterOffset + int64(block)*filterFrameBytes
 			payload, err := frame.Read(io.NewSectionReader(segment, offset, filterFrameBytes), nil, filterBlockBytes)
 			if err != nil || len(payload) != filterBlockBytes {
 				return false, fmt.Errorf("filter block %d has %d bytes: %w", block, len(payload), cmp.Or(err, frame.ErrInvalid))

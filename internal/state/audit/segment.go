@@ -30,7 +30,8 @@ func ReadSegmentHeader(segment io.Reader) (*wire.SegmentHeader, error) {
 	return header, err
 }
 
-// SearchSegment returns the records, without hashes, whose encoding contains text, and the size of all encodings.
+// SearchSegment returns the records, without hashes, one of whose strings contains text, and the number of bytes that it has searched.
+// text can be a result of Selection.NewText, which has alternatives.
 func SearchSegment(segment, text []byte) (records []*wire.SegmentRecord, searchedBytes int, err error) {
 	reader := bytes.NewReader(segment)
 	header, err := ReadSegmentHeader(reader)
@@ -46,13 +47,14 @@ func SearchSegment(segment, text []byte) (records []*wire.SegmentRecord, searche
 		return nil, 0, err
 	}
 	var encoded []byte
-	for range header.LastSequence - header.FirstSequence + 1 {
+	search, columnBytes := newColumnSearch(&columns, text)
+	for sequence := header.FirstSequence; sequence <= header.LastSequence && search.canMatchAgain(); sequence++ {
 		encoded = columns.appendMessage(encoded[:0], &columns.root)
 		if columns.isInvalid {
 			return nil, 0, errMalformedColumns
 		}
 		searchedBytes += len(encoded)
-		if bytes.Contains(encoded, text) {
+		if search.containsText(encoded) {
 			record, err := decodeSegmentRecord(encoded)
 			if err != nil {
 				return nil, 0, err
@@ -60,7 +62,7 @@ func SearchSegment(segment, text []byte) (records []*wire.SegmentRecord, searche
 			records = append(records, record)
 		}
 	}
-	return records, searchedBytes, nil
+	return records, max(searchedBytes, columnBytes), nil
 }
 
 func decodeSegmentRecord(encoded []byte) (*wire.SegmentRecord, error) {

@@ -28,6 +28,21 @@ type Archive interface {
 	ReadSegment(header *wire.SegmentHeader) ([]*wire.SegmentRecord, error)
 }
 
+// Baseline is the grants, memberships and policy that were in effect after one record, in the form of segments whose events create them.
+// A past lookup starts from it, and so needs no earlier record. The zero value is the empty state before the first record.
+type Baseline struct {
+	Sequence uint64
+	Floor    model.Time
+	// Parts are valid arguments of Archive.SearchSegment.
+	Parts []*wire.SegmentHeader
+}
+
+// BaselineArchive is an Archive that has baselines.
+type BaselineArchive interface {
+	// ListBaselines returns them in ascending order. The caller must not modify them.
+	ListBaselines(historyID uint64) []*Baseline
+}
+
 // Span is a segment if Absence is unspecified. Otherwise the header has only the sequences and floors that bound a gap.
 type Span struct {
 	*wire.SegmentHeader

@@ -17,7 +17,7 @@ import (
 // OpenAuditLog returns a reader of the snapshot's audit log, which authorizes nothing. It is valid until r is closed.
 func (r *Reader) OpenAuditLog() *auditlog.Reader {
 	log := r.view.NewAuditReader(r.archive)
-	log.Cascades, log.Grants, log.Histories = cascade.NewResolver(r.view), grantSource{r.view}, r.histories
+	log.Cascades, log.Grants, log.Histories = cascade.NewResolver(r.view), grantSource{r.view}, &r.histories.inheritance
 	return log
 }
 

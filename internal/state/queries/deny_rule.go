@@ -38,10 +38,10 @@ type denyRule struct {
 // denyRuleSet is the rules that can concern the results of one query.
 type denyRuleSet []denyRule
 
-// selectDenyRules returns the rules that have a path in common with pattern. snapshot must be at the horizon of r.
-func selectDenyRules(r *Reader, snapshot *index.Snapshot, pattern model.Pattern) (rules denyRuleSet) {
+// selectDenyRules returns the rules that have a path in common with pattern. snapshot must be at the horizon of definitions.
+func selectDenyRules(definitions denyRuleFinder, snapshot *index.Snapshot, pattern model.Pattern) (rules denyRuleSet) {
 	for _, indexed := range snapshot.SelectDenyRules(pattern) {
-		if definition := r.summary.FindDenyRule(indexed.Name); definition != nil {
+		if definition := definitions.FindDenyRule(indexed.Name); definition != nil {
 			rules = append(rules, denyRule{definition, indexed})
 		}
 	}
@@ -98,7 +98,7 @@ func (s denyRuleSet) restrictAccess(subject string, actions []string, pattern mo
 func (e *explainer) explainDenyRules() (_ []*pb.ExplainedDenyRule, firstStart model.Time) {
 	firstStart = model.MaxTime
 	var denying, others []*pb.ExplainedDenyRule
-	for _, rule := range selectDenyRules(e.Reader, e.snapshot, model.Pattern{Text: e.query.Resource}) {
+	for _, rule := range selectDenyRules(e.summary, e.snapshot, model.Pattern{Text: e.query.Resource}) {
 		if !entity.HasAction(rule.Actions, e.query.Action) {
 			continue
 		}

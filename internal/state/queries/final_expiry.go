@@ -27,6 +27,10 @@ func runLookup[Request any, Response proto.Message](
 	lookUp func(*Reader, *wire.Caller, Request, model.Interval) (Response, error),
 ) (Response, error) {
 	response, err := lookUp(r, caller, request, interval)
+	past, canBePast := any(request).(lookupRequest)
+	if canBePast && past.GetAt() != nil {
+		return response, err
+	}
 	if finalTime := getMaxFinalExpiry(r); err == nil && interval.Earliest > finalTime {
 		r.startedThrough = interval.Earliest
 		defer func() { r.startedThrough = 0 }()

@@ -13,6 +13,7 @@ import (
 	"polaris.example/grantd/internal/state/entity"
 	"polaris.example/grantd/internal/state/index"
 	"polaris.example/grantd/internal/state/keyspace"
+	"polaris.example/grantd/internal/state/pastaccess"
 	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/wire"
 )
@@ -40,21 +41,25 @@ func listSubjects(
 	); refusal != nil {
 		return nil, r.finishQuery(0, refusal)
 	}
-	p, refusal := openLookupPage(r, interval, request,
+	p, refusal := openLookupPage(r, interval, request, pastaccess.Question{Resource: query.Resource},
 		listTokenFields(request.AllGrants, "", query.Action, query.Resource, request.SubjectPrefix)...)
 	if refusal != nil {
 		return nil, r.finishQuery(0, refusal)
 	}
+	if p.first == nil {
+		nextToken, err := p.finishPage(r)
+		return &pb.ListSubjectsResponse{NextPageToken: nextToken, At: request.At, IsPreparing: true}, err
+	}
 	defer p.closeSnapshots()
 	p.allGrants = newAllGrantsLookup(r, request.AllGrants)
-	p.setScope(r, model.Pattern{Text: query.Resource})
+	p.setScope(model.Pattern{Text: query.Resource})
 	query.Context = p.checkContext
 	patterns, refusal := listCoveringPatterns(p.first, "resource", query.Resource)
 	if refusal != nil {
 		return nil, r.finishQuery(0, refusal)
 	}
 	listings := keyspace.NewListings(keyspace.ListingByResource, patterns)
-	for id := range r.view.Listings.MergeListings(p.buckets, p.getGrantBefore(), listings...) {
+	for id := range p.records.WalkIDs(p.getGrantBefore(), listings...) {
 		if !p.addGrantSubjects(id, query, request.SubjectPrefix) {
 			break
 		}
@@ -64,7 +69,7 @@ func listSubjects(
 		return nil, err
 	}
 	return &pb.ListSubjectsResponse{
-		Subjects: p.results, NextPageToken: nextToken, Index: r.GetChangedIndex(), ContextMissing: p.first.LacksContext(),
+		Subjects: p.results, At: request.At, NextPageToken: nextToken, Index: r.GetChangedIndex(), ContextMissing: p.first.LacksContext(),
 	}, nil
 }
 
@@ -137,7 +142,7 @@ func (r *Reader) ListResources(
 
 // resolveWithin returns the pattern that request is about. The default is the scope of an auditor that has exactly one.
 func resolveWithin(r *Reader, caller *wire.Caller, request *pb.ListResourcesRequest) string {
-	if request.GetWithin() == "" && request.GetSubject() != caller.GetSubject() {
+	if request.GetWithin() == "" && (request.GetSubject() != caller.GetSubject() || request.GetAt() != nil) {
 		if scopes := r.summary.Access.ResolvePermission(caller, access.ListAnyResources).Patterns; len(scopes) == 1 {
 			return scopes[0].Text
 		}
@@ -155,31 +160,35 @@ func listResources(
 		model.ValidateSubject("subject", subject), validateLookupAction(action, request.GetAllGrants()),
 		model.ValidateResourcePattern("within", within), model.ValidateSegmentWildcards("within", within),
 	)
-	if subject != caller.GetSubject() {
+	if subject != caller.GetSubject() || request.GetAt() != nil {
 		refusal = cmp.Or(refusal, r.summary.Access.Authorize(caller, access.ListAnyResources, model.NewPattern(within)))
 	}
 	if refusal != nil {
 		return nil, r.finishQuery(0, refusal)
 	}
-	p, refusal := openLookupPage(r, interval, request,
+	p, refusal := openLookupPage(r, interval, request, pastaccess.Question{Subject: subject},
 		listTokenFields(request.AllGrants, subject, action, within)...)
 	if refusal != nil {
 		return nil, r.finishQuery(0, refusal)
 	}
+	if p.first == nil {
+		nextToken, err := p.finishPage(r)
+		return &pb.ListResourcesResponse{NextPageToken: nextToken, At: request.At, IsPreparing: true}, err
+	}
 	defer p.closeSnapshots()
 	p.allGrants = newAllGrantsLookup(r, request.AllGrants)
-	p.setScope(r, model.NewPattern(within))
-	p.addResources(r.view.Listings, subject, action, model.NewPattern(within))
+	p.setScope(model.NewPattern(within))
+	p.addResources(subject, action, model.NewPattern(within))
 	nextToken, err := p.finishPage(r)
 	if err != nil {
 		return nil, err
 	}
 	return &pb.ListResourcesResponse{
-		Resources: p.results, NextPageToken: nextToken, Index: r.GetChangedIndex(), ContextMissing: p.first.LacksContext(),
+		Resources: p.results, At: request.At, NextPageToken: nextToken, Index: r.GetChangedIndex(), ContextMissing: p.first.LacksContext(),
 	}, nil
 }
 
-func (p *lookupPage) addResources(listings tables.ListingTable, subject, action string, within model.Pattern) {
+func (p *lookupPage) addResources(subject, action string, within model.Pattern) {
 	grantees := p.first.ListGrantees(subject)
 	firstGrantee := cmp.Or(p.token.Grantee, subject)
 	if firstGrantee != subject {
@@ -190,10 +199,10 @@ func (p *lookupPage) addResources(listings tables.ListingTable, subject, action 
 		var after model.ID
 		if grantee == firstGrantee {
 			after = p.getGrantBefore()
-		} else if !p.takeSteps(len(p.buckets), grantee, after, nil) {
+		} else if !p.takeSteps(max(p.seekCount, 1), grantee, after, nil) {
 			return
 		}
-		for id := range listings.MergeListings(p.buckets, after, keyspace.NewListing(keyspace.ListingBySubject, grantee)) {
+		for id := range p.records.WalkIDs(after, keyspace.NewListing(keyspace.ListingBySubject, grantee)) {
 			if !p.takeSteps(1, grantee, id, nil) {
 				return
 			}
@@ -266,7 +275,7 @@ func listActions(
 	}
 	maps.DeleteFunc(isAllowed, func(_ string, value bool) bool { return !value })
 	path := model.Pattern{Text: query.Resource}
-	remaining := selectDenyRules(r, e.snapshot, path).restrictAccess(query.Subject, slices.Sorted(maps.Keys(isAllowed)), path)
+	remaining := selectDenyRules(r.summary, e.snapshot, path).restrictAccess(query.Subject, slices.Sorted(maps.Keys(isAllowed)), path)
 	if err := r.finishQuery(e.snapshot.GetChangedIndex(), refusal); err != nil {
 		return nil, err
 	}

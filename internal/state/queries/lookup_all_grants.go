@@ -12,7 +12,6 @@ import (
 
 // allGrantsLookup makes a lookup judge each grant by itself, so that it lists those that a check would not choose.
 type allGrantsLookup struct {
-	reader *Reader
 	// grant is the one that the lookup is at, and actions are its present ones.
 	grant   entity.Grant
 	actions []string
@@ -26,7 +25,7 @@ func newAllGrantsLookup(r *Reader, isRequested bool) *allGrantsLookup {
 		return nil
 	}
 	r.changedIndex = r.summary.Index
-	return &allGrantsLookup{reader: r}
+	return &allGrantsLookup{}
 }
 
 func validateLookupAction(action string, listsAllGrants bool) *apierror.Error {
@@ -49,12 +48,12 @@ func listTokenFields(listsAllGrants bool, fields ...string) []string {
 func (p *lookupPage) selectGrant(id model.ID, requested string) string {
 	l := p.allGrants
 	l.actions, l.hasRequestedAction = nil, requested != ""
-	g, exists := l.reader.view.Grants.FindGrant(id)
+	g, exists := p.records.FindGrant(id)
 	if !exists {
 		return ""
 	}
 	l.grant = g
-	for _, action := range l.reader.view.ActionSets.ExpandActions(g.Actions, g.ActionSets) {
+	for _, action := range p.records.ExpandActions(g.Actions, g.ActionSets) {
 		if p.current.HasAction(id, action) {
 			l.actions = append(l.actions, action)
 		}

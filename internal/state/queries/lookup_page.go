@@ -8,6 +8,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 	"google.golang.org/protobuf/types/known/structpb"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
@@ -16,6 +17,8 @@ import (
 	"polaris.example/grantd/internal/state/index"
 	"polaris.example/grantd/internal/state/keyspace"
 	"polaris.example/grantd/internal/state/metering"
+	"polaris.example/grantd/internal/state/pastaccess"
+	"polaris.example/grantd/internal/state/validation"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -39,7 +42,11 @@ type lookupPage struct {
 	meter          *metering.Meter
 	// token is the position to start at, and then that of the next page.
 	token   *wire.LookupToken
-	buckets []keyspace.Bucket
+	records lookupRecords
+	// seekCount is the cost of starting to read the grants of one grantee.
+	seekCount int
+	// loader is nil unless the request has at. first is nil until it has finished.
+	loader *pastaccess.Loader
 	// allGrants is nil unless the request has all_grants.
 	allGrants    *allGrantsLookup
 	checkContext model.Context
@@ -56,19 +63,31 @@ type lookupPage struct {
 type lookupRequest interface {
 	optionalPageRequest
 	GetContext() *structpb.Struct
+	GetAt() *timestamppb.Timestamp
 }
 
 // openLookupPage starts the page of a request with these fields. The caller must close it.
-func openLookupPage(r *Reader, interval model.Interval, request lookupRequest, fields ...string) (*lookupPage, *apierror.Error) {
+// question has the subject or the resource that the request is about.
+func openLookupPage(
+	r *Reader, interval model.Interval, request lookupRequest, question pastaccess.Question, fields ...string,
+) (*lookupPage, *apierror.Error) {
 	resultCount, sizeFailure := resolvePageSize(request.GetPageSize())
 	checkContext, contextFailure := model.NewContext(request.GetContext())
 	if checkContext != (model.Context{}) {
 		fields = append(fields, string(checkContext.GetEncoding()))
 	}
-	encodedToken, refusal := request.GetPageToken(), cmp.Or(sizeFailure, contextFailure)
+	encodedToken, refusal := request.GetPageToken(), cmp.Or(
+		sizeFailure,
+		contextFailure,
+		validation.ValidateTimestamp(atField, request.GetAt()),
+	)
 	token := &wire.LookupToken{
 		RequestHash: xxhash.Sum64String(strings.Join(fields, "\x00")),
 		Index:       r.summary.Index, EarliestUnixNanos: int64(interval.Earliest), LatestUnixNanos: int64(interval.Latest),
+	}
+	if question.At = model.TimeFromProto(request.GetAt()); request.GetAt() != nil {
+		// The past does not change, so its token has no index and does not expire.
+		token = &wire.LookupToken{RequestHash: token.RequestHash ^ xxhash.Sum64String(question.At.String())}
 	}
 	if refusal == nil && encodedToken != "" {
 		token, refusal = decodeLookupToken(encodedToken, token)
@@ -76,12 +95,17 @@ func openLookupPage(r *Reader, interval model.Interval, request lookupRequest, f
 	if refusal != nil {
 		return nil, refusal
 	}
-	firstInterval := model.Interval{Earliest: model.Time(token.EarliestUnixNanos), Latest: model.Time(token.LatestUnixNanos)}
 	p := &lookupPage{
-		first: r.view.Graph.OpenSnapshot(model.Horizon{Index: token.Index, Floor: min(r.summary.Floor, firstInterval.Earliest)}, firstInterval),
-		meter: &r.view.Meter, token: token, buckets: r.view.Listings.ListBuckets(keyspace.GetLastEndedBucket(firstInterval.Earliest)),
-		remainingResults: resultCount, remainingSteps: maxLookupSteps, remainingBytes: maxPageBytes, checkContext: checkContext,
+		meter: &r.view.Meter, token: token, checkContext: checkContext,
+		remainingResults: resultCount, remainingSteps: maxLookupSteps, remainingBytes: maxPageBytes,
 	}
+	if request.GetAt() != nil {
+		return p, p.loadPast(r, question, interval)
+	}
+	firstInterval := model.Interval{Earliest: model.Time(token.EarliestUnixNanos), Latest: model.Time(token.LatestUnixNanos)}
+	buckets := r.view.Listings.ListBuckets(keyspace.GetLastEndedBucket(firstInterval.Earliest))
+	p.records, p.seekCount = presentRecords{r.view, buckets}, len(buckets)
+	p.first = r.view.Graph.OpenSnapshot(model.Horizon{Index: token.Index, Floor: min(r.summary.Floor, firstInterval.Earliest)}, firstInterval)
 	p.current = p.first
 	if encodedToken != "" {
 		p.current = r.view.Graph.OpenSnapshot(r.summary.GetHorizon(), interval)
@@ -167,8 +191,8 @@ func (p *lookupPage) addResult(subject, action string, found index.Access) {
 	p.remainingBytes -= result.SizeVT()
 }
 
-func (p *lookupPage) setScope(r *Reader, scope model.Pattern) {
-	p.scope, p.denyRules = scope, selectDenyRules(r, p.current, scope)
+func (p *lookupPage) setScope(scope model.Pattern) {
+	p.scope, p.denyRules = scope, selectDenyRules(p.records, p.current, scope)
 }
 
 // applyDenyRules returns what remains of a grant with pattern within the scope. It has no actions if the requested one is denied.
@@ -201,7 +225,7 @@ func (p *lookupPage) closeSnapshots() {
 
 // finishPage returns the token of the next page, if there is one.
 func (p *lookupPage) finishPage(r *Reader) (nextToken string, err error) {
-	if p.first.IsOutdated() {
+	if p.loader == nil && p.first.IsOutdated() {
 		return "", r.finishQuery(0, apierror.NewForField(apierror.FailedPrecondition, pageTokenField,
 			"an action set has changed since the first page, or a condition has; start again without a token"))
 	}
@@ -209,5 +233,11 @@ func (p *lookupPage) finishPage(r *Reader) (nextToken string, err error) {
 		data, _ := p.token.MarshalVT() // The generated encoder has no failing case for this message.
 		nextToken = base64.RawURLEncoding.EncodeToString(data)
 	}
-	return nextToken, r.finishQuery(max(p.first.GetChangedIndex(), p.current.GetChangedIndex()), nil)
+	if p.loader == nil {
+		return nextToken, r.finishQuery(max(p.first.GetChangedIndex(), p.current.GetChangedIndex()), nil)
+	}
+	if err = r.finishQuery(0, nil); err != nil || p.isFull {
+		r.histories.pastAccess.PutLoader(p.loader)
+	}
+	return nextToken, err
 }

@@ -16,7 +16,9 @@ type Reader struct {
 	view      *tables.Snapshot
 	summary   *tables.Summary
 	archive   auditlog.Archive
-	histories *auditlog.InheritanceCache
+	histories *Histories
+	// baselines is nil if the archive has none.
+	baselines auditlog.BaselineArchive
 	// changedIndex is the highest index that an answer so far depends on; 0 before the first.
 	changedIndex      uint64
 	awaitsFinalExpiry bool
@@ -26,8 +28,9 @@ type Reader struct {
 }
 
 // NewReader returns a Reader that owns snapshot. archive has the audit records that have left the state.
-func NewReader(snapshot *tables.Snapshot, archive auditlog.Archive, histories *auditlog.InheritanceCache) *Reader {
+func NewReader(snapshot *tables.Snapshot, archive auditlog.Archive, histories *Histories) *Reader {
 	r := &Reader{view: snapshot, summary: snapshot.Summary, archive: snapshot.Meter.WrapArchive(archive), histories: histories}
+	r.baselines, _ = archive.(auditlog.BaselineArchive)
 	r.visibility = visibilityRules{r}
 	return r
 }

@@ -48,11 +48,12 @@ func (l loader) indexDenyRules(target indexWriter) {
 		target.EndDenyRule(model.DenyRule{ChangedIndex: lastEnd.ChangedIndex})
 	}
 	for _, rule := range l.Summary.denyRules {
-		target.AddDenyRule(toDenyRule(rule))
+		target.AddDenyRule(ToIndexedDenyRule(rule))
 	}
 }
 
-func toDenyRule(rule *pb.DenyRule) model.DenyRule {
+// ToIndexedDenyRule returns the form of rule in the check index.
+func ToIndexedDenyRule(rule *pb.DenyRule) model.DenyRule {
 	return model.DenyRule{
 		Name: rule.Name, Resource: rule.Resource, Actions: rule.Actions, ExceptGroups: rule.ExceptGroups,
 		NotBefore: model.TimeFromProto(rule.NotBefore), ExpiresAt: model.TimeFromProto(rule.ExpiresAt), ChangedIndex: rule.ChangedIndex,
@@ -74,7 +75,7 @@ func (w DenyRuleWriter) PutDenyRule(rule *pb.DenyRule) {
 		t.Summary.denyRules = slices.Insert(rules, position, rule)
 	}
 	t.putValue(newDenyRuleKey(rule.Name), rule)
-	t.index.AddDenyRule(toDenyRule(rule))
+	t.index.AddDenyRule(ToIndexedDenyRule(rule))
 }
 
 // DeleteDenyRules deletes the rules that isDeleted accepts.

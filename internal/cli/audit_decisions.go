@@ -1,0 +1,198 @@
+package cli
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"iter"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/types/known/structpb"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/client"
+	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/server/decisionlog"
+)
+
+// unknownDelegator stands for the part of a delegation chain that the caller cannot read, or that the audit log no longer has.
+const unknownDelegator = "(unknown)"
+
+// decisionFilter selects lines of a decision log. Zero fields match everything.
+type decisionFilter struct {
+	subject, resource, traceID string
+	start, end                 timeValue
+}
+
+// matchesLine does not apply subject, which needs the delegators. A check that was not decided has no time, and matches every period.
+func (f *decisionFilter) matchesLine(line *decisionlog.Line) bool {
+	decidedAt, err := time.Parse(time.RFC3339Nano, line.Earliest)
+	isInPeriod := err != nil || (f.start.timestamp == nil || !decidedAt.Before(f.start.timestamp.AsTime())) &&
+		(f.end.timestamp == nil || decidedAt.Before(f.end.timestamp.AsTime()))
+	return isInPeriod && strings.Contains(line.TraceID, f.traceID) &&
+		(f.resource == "" || model.NewPattern(f.resource).Covers(model.Pattern{Text: line.Resource}))
+}
+
+func newAuditDecisionsCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "decisions FILE...", Short: "List the checks in decision logs, with the subjects on whose behalf delegates acted",
+		Example: "  grantd audit decisions a1.jsonl b1.jsonl --resource 'db/orders/**'", Args: cobra.MinimumNArgs(1),
+	}
+	filter, flags := &decisionFilter{}, command.Flags()
+	flags.StringVar(&filter.subject, "subject", "", "only checks of this `subject`, or of its delegates")
+	flags.StringVar(&filter.resource, "resource", "", "only checks of a path within this `pattern`")
+	flags.StringVar(&filter.traceID, "trace-id", "", "only checks whose trace ID contains this `text`")
+	flags.Var(&filter.start, "start", "only checks at or after this RFC 3339 time")
+	flags.Var(&filter.end, "end", "only checks before this RFC 3339 time")
+	return newClientCommand(command, func(ctx context.Context, s *session) error {
+		if filter.resource != "" {
+			if failure := model.ValidateResourcePattern("--resource", filter.resource); failure != nil {
+				return failure
+			}
+		}
+		finder := &delegatorFinder{client: s.client, linksByGrantID: map[string]delegationLink{}}
+		decisions := func(yield func(*structpb.Struct, error) bool) {
+			for line, err := range walkDecisionLines(command, flags.Args()) {
+				var delegators []string
+				if err == nil && !filter.matchesLine(line) {
+					continue
+				} else if err == nil {
+					delegators, err = finder.listDelegators(ctx, line)
+				}
+				if err != nil {
+					yield(nil, err)
+					return
+				}
+				isMatch := filter.subject == "" || filter.subject == line.Subject || slices.Contains(delegators, filter.subject)
+				if isMatch && !yield(describeDecision(line, delegators)) {
+					return
+				}
+			}
+		}
+		addHeader := func(t *table) {
+			t.addRow("TIME", "SUBJECT", "ON BEHALF OF", "ACTION", "RESOURCE", "REASON", "CALLER", "TRACE ID")
+		}
+		err := printItems(s.printer, "decisions", decisions, addHeader, func(t *table, decision *structpb.Struct) {
+			var cells []string
+			for _, key := range []string{"earliest", "subject", "on_behalf_of", "action", "resource", "reason", "caller", "trace_id"} {
+				cells = append(cells, decision.Fields[key].GetStringValue())
+			}
+			t.addRow(cells...)
+		})
+		if finder.hasUnknown {
+			command.PrintErrln(
+				"incomplete: some grants are outside the audit log's retention or the caller's scopes, so their delegators are unknown",
+			)
+		}
+		return err
+	})
+}
+
+// describeDecision returns the fields of line, all delegators, and as on_behalf_of the first of those.
+func describeDecision(line *decisionlog.Line, delegators []string) (*structpb.Struct, error) {
+	described := struct {
+		*decisionlog.Line
+		OnBehalfOf string   `json:"on_behalf_of,omitempty"`
+		Delegators []string `json:"delegators,omitempty"`
+	}{line, cmp.Or(delegators...), delegators}
+	encoded, err := json.Marshal(described)
+	result := &structpb.Struct{}
+	return result, cmp.Or(err, result.UnmarshalJSON(encoded))
+}
+
+// walkDecisionLines yields the decisions in the files at paths, and says on standard error which are missing.
+func walkDecisionLines(command *cobra.Command, paths []string) iter.Seq2[*decisionlog.Line, error] {
+	return func(yield func(*decisionlog.Line, error) bool) {
+		for _, path := range paths {
+			if !walkDecisionFile(command, path, yield) {
+				return
+			}
+		}
+	}
+}
+
+func walkDecisionFile(command *cobra.Command, path string, yield func(*decisionlog.Line, error) bool) (shouldContinue bool) {
+	file, err := os.Open(path)
+	if err != nil {
+		return yield(nil, err)
+	}
+	defer file.Close()
+	scanner := bufio.NewScanner(file)
+	for number := 1; scanner.Scan(); number++ {
+		line := &decisionlog.Line{}
+		switch text := bytes.TrimSpace(bytes.TrimPrefix(scanner.Bytes(), []byte("\ufeff"))); {
+		case len(text) == 0:
+		case json.Unmarshal(text, line) != nil || line.Reason == "" && line.DroppedCount == 0:
+			// The file is not synced, so a crash can leave a part of a line.
+			command.PrintErrf("incomplete: line %d of %q is not a line of a decision log\n", number, path)
+		case line.DroppedCount > 0:
+			command.PrintErrf("incomplete: %q lacks %d decisions before line %d\n", path, line.DroppedCount, number)
+		case !yield(line, nil):
+			return false
+		}
+	}
+	return scanner.Err() == nil || yield(nil, fmt.Errorf("read %q: %w", path, scanner.Err()))
+}
+
+// delegationLink is who created a grant, and from which. The zero value is that of an unknown grant.
+type delegationLink struct{ issuer, parentGrantID string }
+
+// delegatorFinder follows grants to their roots.
+type delegatorFinder struct {
+	client         *client.Client
+	linksByGrantID map[string]delegationLink
+	hasUnknown     bool
+}
+
+// listDelegators returns the subjects that passed the grant of line on, starting with the holder of its root.
+func (f *delegatorFinder) listDelegators(ctx context.Context, line *decisionlog.Line) (delegators []string, err error) {
+	for id := line.GrantID; id != ""; {
+		link, isCached := f.linksByGrantID[id]
+		if !isCached {
+			if link, err = f.fetchLink(ctx, id, line); err != nil {
+				return nil, err
+			}
+			f.linksByGrantID[id] = link
+		}
+		if id = link.parentGrantID; link.issuer == "" {
+			delegators, f.hasUnknown = slices.Insert(delegators, 0, unknownDelegator), true
+		} else if id != "" {
+			delegators = slices.Insert(delegators, 0, link.issuer)
+		}
+	}
+	return delegators, nil
+}
+
+// fetchLink searches the audit log for a grant that has left the state. Every grant of the chain covers the resource of line.
+func (f *delegatorFinder) fetchLink(ctx context.Context, id string, line *decisionlog.Line) (delegationLink, error) {
+	if response, err := f.client.GetGrant(ctx, &pb.GetGrantRequest{GrantId: id}); err == nil {
+		return delegationLink{response.Grant.GetIssuer(), response.Grant.GetParentGrantId()}, nil
+	}
+	query := &pb.QueryAuditRequest{Resource: line.Resource, PageSize: listPageSize}
+	if latest, err := time.Parse(time.RFC3339Nano, line.Latest); err == nil {
+		query.EndTime = timestamppb.New(latest.Add(time.Nanosecond))
+	}
+	for hasMore := true; hasMore; hasMore = query.PageToken != "" {
+		page, err := f.client.QueryAudit(ctx, query)
+		if err != nil {
+			return delegationLink{}, err
+		}
+		for _, match := range page.GetMatches() {
+			for _, change := range append(match.GetEvent().GetAdditionalChanges(), match.GetEvent().GetChange()) {
+				if change.GetGrantId() == id && change.Kind == pb.Change_GRANT_CREATED {
+					return delegationLink{match.GetCaller().GetSubject(), change.ParentGrantId}, nil
+				}
+			}
+		}
+		query.PageToken = page.GetNextPageToken()
+	}
+	return delegationLink{}, nil
+}
