@@ -52,6 +52,16 @@ func PlanCores(firstCore, serverCoreCount, maxLoadCoreCount int) CoreLayout {
 	}
 }
 
+// zoneProxyCoreCount is what the proxy needs in addition once it also delays every confirmation, which takes about a core for each site.
+const zoneProxyCoreCount = 3
+
+// addZoneProxyCores moves zoneProxyCoreCount CPUs from the load to the proxy, or as many as leave the load its minimum.
+func (l *CoreLayout) addZoneProxyCores() {
+	movedCount := min(max(l.Load.Count-minLoadCoreCount, 0), zoneProxyCoreCount)
+	l.Proxy.Count += movedCount
+	l.Load = CoreRange{l.Load.First + movedCount, l.Load.Count - movedCount}
+}
+
 // PinProcess restricts all threads of this process, and the children that it starts afterwards, to the range.
 func (r CoreRange) PinProcess() error {
 	if r.Count == 0 {

@@ -108,6 +108,9 @@ func RunBuiltIn(ctx context.Context, setup Setup, options Options) (result *Resu
 		}
 	}()
 	options.Cores = PlanCores(setup.FirstCore, len(setup.Topology.ListNodes())*setup.CoresPerReplica, setup.LoadCoreCount)
+	if setup.Topology.ZoneRoundTrip > 0 {
+		options.Cores.addZoneProxyCores()
+	}
 	if options.Cores.Servers.Count == 0 {
 		setup.CoresPerReplica = 0
 		fmt.Fprintln(options.Progress, "the servers and the load share their cores, so the latencies include waiting for a core")
