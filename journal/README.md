@@ -18,6 +18,7 @@ The [glossary](../docs/glossary.md) defines the terms. An entry's figures, names
 |  | [lease-exchange](decisions/lease-exchange.md) | What may the lease protocol depend on? |
 |  | [quorum-rounds](decisions/quorum-rounds.md) | How can two cores afford a quorum round for every check? |
 |  | [confirmation](decisions/confirmation.md) | How can a machine that may freeze answer within its site? |
+|  | [confirmation-cost](decisions/confirmation-cost.md) | What does a confirmation cost, and what lowers that? |
 |  | [protocol-cpu](measurements/protocol-cpu.md) | What do the log and the leases cost a replica that answers no check? |
 |  | [halving-cpu](measurements/halving-cpu.md) | Where does the CPU time of a check go, and why did ten attempts not halve it? |
 |  | [write-path](decisions/write-path.md) | What does a write cost, and what limits the rate of writes? |

@@ -42,8 +42,7 @@ The machine was so busy that the generator's own p99 lateness was 1 to 8 ms, so 
 | Also with idle loops lent to the first thread | Not resolved | 134-135 |
 | With a single event loop instead, which halves the peak throughput | 0.44 | 122 |
 
-The rest is mostly two sends and two wake-ups for each round. A minimum interval between rounds, and requests that travel with the replies of the opposite
-direction, were not tried. The interval of 0.3 ms between overlapping rounds was not tuned.
+The rest is mostly two sends and two wake-ups for each round. [What a confirmation costs](confirmation-cost.md) has the later attempts.
 
 | Change, in the simulator | Before | After |
 |---|---|---|
