@@ -2,7 +2,9 @@ package index
 
 import (
 	"fmt"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -44,4 +46,54 @@ func TestSharedIndexReturnsTheMemoryOfAnExpiredBurst(t *testing.T) {
 	for number := 0; number < grantCount; number += longLivedInterval {
 		testutil.RequireEqual(t, "reason for a long-lived grant", f.decideQuery(getQuery(number)).Reason, pb.Reason_ALLOWED)
 	}
+}
+
+// BenchmarkDecideDuringReclaim times the checks of 200,000 live grants while 2M others expire, and while their memory is
+// returned. It needs two cores. Use -benchtime=1x. journal/decisions/churn.md has results.
+func BenchmarkDecideDuringReclaim(b *testing.B) {
+	const grantCount, liveInterval = 2_200_000, 11
+	f := &fixture{Index: newSharedIndex(b), now: startTime}
+	getQuery := func(number int) model.Query {
+		return newQuery(fmt.Sprint("job:", number), "read", fmt.Sprint("projects/builds/", number))
+	}
+	var queries []model.Query
+	for number := range grantCount {
+		// The live grants come in runs, so that there are pages to return.
+		if number/20%liveInterval == 0 {
+			f.addGrant(model.ID{}, getQuery(number), 24*time.Hour)
+			queries = append(queries, getQuery(number))
+		} else {
+			f.addGrant(model.ID{}, getQuery(number), time.Minute)
+		}
+	}
+	reader := openSecondMapping(b, f.Index)
+	measureChecks := func(phase string, runWriter func()) {
+		at, interval := f.getReadPoint()
+		var isDone atomic.Bool
+		go func() {
+			defer isDone.Store(true)
+			runWriter()
+		}()
+		var latencies []time.Duration
+		for position := 0; !isDone.Load(); position += 7919 {
+			start := time.Now()
+			testutil.RequireEqual(b, "reason", reader.Decide(queries[position%len(queries)], at, interval).Reason, pb.Reason_ALLOWED)
+			latencies = append(latencies, time.Since(start))
+		}
+		slices.Sort(latencies)
+		for name, quantile := range map[string]float64{"p50": 0.5, "p99": 0.99, "p99.99": 0.9999} {
+			b.ReportMetric(float64(latencies[int(quantile*float64(len(latencies)))]), phase+"-"+name+"-ns")
+		}
+		b.ReportMetric(float64(f.GetResidentArenaBytes()>>20), phase+"-MiB")
+	}
+	measureChecks("live", func() { time.Sleep(2 * time.Second) })
+	f.now = f.now.Add(2 * time.Minute)
+	measureChecks("expired", func() { time.Sleep(2 * time.Second) })
+	f.now = f.now.Add(2 * model.RetryWindow)
+	measureChecks("reclaim", func() {
+		for range 16_000 {
+			f.Reclaim(f.now, 256)
+		}
+	})
+	measureChecks("afterwards", func() { time.Sleep(2 * time.Second) })
 }
