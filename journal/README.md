@@ -83,6 +83,7 @@ The [glossary](../docs/glossary.md) defines the terms. An entry's figures, names
 |  | [bounded-work](decisions/bounded-work.md) | What keeps one caller's writes, queries and snapshots from delaying the others? |
 |  | [admission](decisions/admission.md) | How is one caller kept from hurting the others? |
 |  | [anonymous-callers](decisions/anonymous-callers.md) | What can a caller without a credential hold, and when is a connection closed? |
+|  | [churn](decisions/churn.md) | What levels off under hours of short delegations, and which quota suits a CI controller? |
 |  | [state-bounds](decisions/state-bounds.md) | What keeps one caller from filling every replica, and how does a revoked tree leave the state? |
 | Storage | [state-layout](decisions/state-layout.md) | How are grants laid out so that apply is fast? |
 |  | [storage](decisions/storage.md) | How are the log, the state and transfers stored and sent? |

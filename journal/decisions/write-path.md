@@ -72,6 +72,9 @@ Each row is one run, and the rows of one group ran side by side.
 - **A background commit** moves the insertion into the memtable off the apply thread, and saves no CPU. A read waits for it unless a filter shows that the batch lacks the key.
 - The larger writes of tables gain 2%, which is within the noise, but matches their share of a profile.
 
+A cache of 4 MiB keeps the parents and quotas that transactions have read, and a transaction stores only the last change of a key. In profiles of `BenchmarkJobChurn`, finding the parent fell from 26% of apply to 8%.
+The two profiles are of different forms of that benchmark, and I did not time the cache alone.
+
 Apply still takes 11 to 16 µs for a grant, with no part above a fifth. That limits a load to an estimated 60,000 to 90,000 grants/s.
 
 ## Windows
@@ -92,6 +95,41 @@ The window may now grow to 50,000, and the period grows with the pacer's base de
 With round trips of 85, 170 and 230 ms, five replicas that shared seven cores loaded 25,000 to 34,500 grants/s, as they do with short round trips. The old version loaded 18,600 on eight.
 In a run of `grantd bench` at those round trips, while other programs used the same cores, the new version loaded only 20,700, and then failed 12% of the checks at 10,000 writes/s, against 0.8% for the old one. Its generator was late by 418 ms.
 
+### Jitter
+
+On twelve separate machines at those round trips, the cluster completed 11,260 single writes/s and loaded 17,000 grants/s, while its leader used two of eight cores. The pacer compares each entry's delay with a base delay that is close to the lowest one.
+The slowest of twelve distant replicas exceeds that by more than the allowed 50 ms without any queue, so the window could not grow. That is my explanation, and the model reproduces it.
+
+From a base delay of 125 ms on, the pacer now follows the lowest delay of the last 200 ms at most, and allows a longer queue, up to 175 ms. Nearer clusters are unchanged.
+`TestJitterOfDistantReplicasDoesNotLimitTheRate` adds an exponential jitter to a delay of 200 ms. Each cell has the writes/s before and afterwards.
+
+| Mean jitter | Batches, with a capacity of 60,000/s | 25,000 single writes/s |
+|---|---|---|
+| 25 ms | 44,800; 60,000 | All; all |
+| 50 ms | 440; 60,000 | 5,800; all |
+| 75 ms | 310; 51,800 | 4,900; all |
+
+A filter of 100 ms reached only 36,800 in the last row. A filter and a queue without their bounds let an entry wait for 600 ms at a delay of 400 ms.
+With five replicas and the load on five cores, one run each loaded 20,300 grants/s before and 26,900 afterwards. **The median revoke beside that load rose from 435 to 645 ms.**
+
+## Batches beyond the capacity
+
+A caller could queue 30,000 writes, which is over a second, so at three times the capacity most accepted batches were late. Each refused one was also validated and sent to the leader.
+
+- Once a caller has overflowed its queue, the leader keeps only 0.4 s of its batches, until it has refused none for a second. A loader that never overflows is unaffected.
+- After a refusal, the origin lets the caller have only as many writes in progress as it had then. That limit doubles in 2 s. A batch beyond it waits for 0.5 ms for each of its writes, and is then refused.
+
+Five replicas and a plain gRPC client shared five cores, with the data in memory. A closed loop reached 26,000 to 30,500 grants/s there. Each cell is one run of 10 s, with the grants/s that were completed, and in parentheses those within 1.5 s.
+
+| Version | About 80,000/s in batches of 100 | The same in batches of 1,000 | 60 loops with batches of 1,000 | 40 loops with batches of 5,000 |
+|---|---|---|---|---|
+| Before | 18,100 (4,900); 22,000 (13,100) | 28,300 (25,800) | 20,000 | 12,000; 13,500 |
+| The shorter queue | 17,400 (16,600) | | | 8,000 |
+| Also the origin's limit, refusing at once | 20,000 (19,800) | | 9,500 | 9,000 |
+| **The same, waiting first** | 24,300 (24,300) | 27,700 (27,100) | 21,500 | 12,000 |
+
+Refusing at once was a wrong guess. The loops repeat a refused batch after 200 ms, so a quicker refusal only made them send more.
+
 ## Revokes in a flood
 
 A revoke waited for a free stream of its client's connection, and behind the requests that the replica had not read. While a connection is busy, the SDK now sends single revocations on a second one.
@@ -102,12 +140,21 @@ One client sent 100 revokes during its own flood of 10 s, in one run each:
 | 20,000 concurrent grants | 4,400; 11,700 | 797; 479 | 5,926; 939 |
 | 40 concurrent batches of 5,000 | 15,000; 19,000 | 212; 191 | 470; 365 |
 
+Other gRPC clients have one connection, on which they held back every call beyond 1,024. That also limited a connection to 1,024 writes for each acknowledgement time. A connection that leaves the event loop, as it does for a write, now gets a limit of 65,536,
+and admission bounds the memory as before. One run each, on five shared cores:
+
+| Concurrent grants on the revokes' connection | Grants/s: before, afterwards | Median revoke, ms | Longest revoke, ms |
+|---|---|---|---|
+| 3,000 | 7,900; 13,900 | 317; 199 | 960; 326 |
+| 20,000 | 7,000; 13,700 | 2,659; 1,200 | 7,833; 1,537 |
+| 10,000, at round trips of 85, 170 and 230 ms, with the new pacer | 3,500; 12,000 | 1,652; 691 | 7,803; 947 |
+
 A slow relay [still multiplies the leader's traffic](../bugs/overload-outlasts-its-cause.md). A check replica could relay in its place, but two check replicas have no link counter.
 One would have to accept appends that bypass the [defense against memory images](memory-images.md), so that was not built.
 
 ## Hours of churn
 
-`BenchmarkJobChurn` delegates 1,000 grants of 1 to 15 minutes in each simulated second, each to a new subject. Memory and disk level off once deletion has begun.
+[churn.md](churn.md) continues this section. An earlier form of `BenchmarkJobChurn` delegated 1,000 grants of 1 to 15 minutes in each simulated second, each to a new subject. Memory and disk level off once deletion has begun.
 
 | Minute | Retained grants | RSS, MiB | Disk, MiB | CPU for each write, µs |
 |---|---|---|---|---|
@@ -128,5 +175,4 @@ Those take about half of the steady state. They write 860 bytes for each write, 
 ## What is left
 
 - A layout in which one range delete removes a bucket's grants, and in which listings are appended. That would remove most compactions, but a grant's ID must then lead to its bucket.
-- A cache of parents across transactions. Reading them takes a quarter of apply in `BenchmarkJobChurn`.
-- The default quota still admits only 45 five-minute delegations a second. A default for thousands would let any holder of a delegable grant take gigabytes, so an admin must raise a controller's quota.
+- A write that is charged to a quota decodes and encodes it, which takes a tenth of apply in `BenchmarkJobChurn`.

@@ -1,0 +1,65 @@
+# Hours of churn
+
+## Problem
+
+A CI controller sends 10,000 writes a second, mostly delegations of 1 to 15 minutes to subjects that are used once. Each ended grant and each outcome stays for the retry window of an hour,
+so the ended grants outnumber the live ones. An earlier benchmark showed that memory and disk level off, but its admin only delegated. With revokes, onward delegations and a caller without a role, five things did not:
+
+| What | Cause |
+|---|---|
+| The quota stopped the controller at 45 delegations a second. | Its default is 250,000 stored delegations. |
+| The purge of revoked grants fell behind. | A delegable grant took one step for each expiry bucket, about 30, and a write paid for two. |
+| Quotas of single-use subjects accumulated. | One transaction a minute examined a few hundred. |
+| Revocations of subjects accumulated. | A transaction reviewed one. |
+| A shortage of memory lasted until a restart. | A freed block of the check index served only its own size, and no page was returned. |
+
+`TestStateLevelsOffUnderJobChurn` runs seven simulated hours and compares the keys of each prefix in the fourth and the seventh. With the earlier purge and sweep, the grants rose from 11,957 to 16,997, and the purge's queue from 9,107 to 15,243.
+
+## The quota
+
+| Option | Verdict |
+|---|---|
+| A default of 60M | Any holder of a delegable grant could reach the reserves, which stop everyone's grants, and keep them there for as long as its parent lasts. |
+| A larger default for issuers | An issuer can already grant without limit, but a controller should need only a delegable grant. |
+| A limit on the rate | The right rate depends on the machines, and the stock is what fills them. |
+| **What ends within an hour is exempt while the voters have spare capacity** | Chosen. |
+
+Usage is stored by bucket, so the exemption needs no new record: a sum skips the near buckets, and a renewal moves its grant out of them. Each grant is exempt up to 1 KiB, so maximum-size delegations still meet the limit of 64 MiB.
+A refusal is a replicated outcome, so the leader writes the capacity into each entry. Once it is scarce, a subject above its quota is refused and the others keep three more reserves to work in. The excess leaves by itself within about two hours.
+
+The capacity follows a majority of the voters, like the reserves. One voter or check replica with less memory than the rest is therefore not protected from a controller, as it never was from an issuer.
+
+## The purge
+
+In format 5 one step passes all buckets without a dependent. An entry takes 8 such searches, and one for every two writes, which are a grant and its revocation. A search costs a seek in each bucket, unless the check index
+knows that the grant's subject has never delegated. That knowledge differs between replicas, so it spares the seeks and changes no count. It is not used for a grant from before the last start, whose ended delegations may be listed but not loaded.
+
+My first version charged a search three steps. `TestPurgeAndReclamationStayWithinTheBoundOfAnEntry` then found entries of 44,000 steps of work, against its bound of 30,720.
+
+In `BenchmarkJobChurn` at 1,000 writes/s, the first ten minutes with a purge took 231 µs of apply for each write before, and 79 afterwards. Both ran once, beside other work and with up to half of the time stolen.
+The purge's queue is now also read in one scan, where each revocation took a read and a scan.
+
+## The index's memory
+
+| Option | Verdict |
+|---|---|
+| Return a chunk of 32 MiB when it is empty | A few long-lived grants keep every chunk of a burst. |
+| Move blocks together | Readers in other processes hold references without locks. |
+| **Merge free neighbors, and return the pages inside a free run** | Chosen. |
+
+Free runs have boundary tags, one bit for each word in a bitmap, and a list for each size class. Pages of 4 KiB are returned once they exceed 32 MiB and a sixteenth of the allocated memory, so a steady load keeps its huge pages.
+The hash tables do not shrink. They take about 27 bytes for each grant of the peak, and are reused.
+
+`BenchmarkDecideDuringReclaim` lets 2M of 2.2M grants expire at once, and times single checks through a second mapping. Two runs:
+
+| Phase | Check p50, µs | Check p99, µs | Arena, MiB |
+|---|---|---|---|
+| All live | 1.4, 1.5 | 2.6, 2.4 | 338 |
+| Expired | 1.1, 1.5 | 2.3, 2.6 | 338 |
+| Reclaimed as fast as one thread can | 1.3, 1.5 | 3.5, 3.7 | |
+| Afterwards | 1.2, 1.4 | 2.3, 2.5 | 154 |
+
+A replica reclaims far more slowly: 256 grants for each transaction, and one for each write. The live grants need 31 of the 154 MiB. Most of the rest is free, in pages that they share.
+
+## The steady state
+
