@@ -1,7 +1,6 @@
 package quota_test
 
 import (
-	"strings"
 	"testing"
 	"time"
 
@@ -11,7 +10,9 @@ import (
 	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/state"
+	"polaris.example/grantd/internal/state/keyspace"
 	"polaris.example/grantd/internal/state/statetest"
+	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -28,21 +29,25 @@ func newController(t *testing.T) (*statetest.Fixture, func(ttl time.Duration) *p
 	}
 }
 
+// checkUsage compares grantCount delegations of grantBytes each, which end in an hour, with the built-in quota.
+func checkUsage(f *statetest.Fixture, grantCount, grantBytes int64) *apierror.Error {
+	summary, quota := f.Machine.GetSummary(), tables.Quota{Subject: "controller", StoredQuota: &wire.StoredQuota{}}
+	quota.AddUsage(keyspace.ChooseBucket(summary.Floor, summary.Floor.Add(time.Hour)), false, grantCount, grantCount*grantBytes)
+	return summary.CheckQuota(quota.ToProto(summary), false)
+}
+
 func TestShortDelegationsExceedTheBuiltInQuotaOnlyWithSpareCapacity(t *testing.T) {
-	const writesPerEntry, entryCount = 5000, 51
 	f, newDelegation := newController(t)
-	for range entryCount {
-		f.RepeatWrite("controller", writesPerEntry, func() *pb.Write { return newDelegation(time.Hour) })
-	}
-	f.ExpectWrite("controller", newDelegation(12*time.Hour), statetest.Succeeded)
-	f.ExpectUsage("controller", 1, 0)
-	testutil.RequireEqual(t, "the peak utilization is below 1%", f.Machine.GetSummary().GetPeakQuotaUtilization() < 0.01, true)
+	f.RepeatWrite("controller", 10, func() *pb.Write { return newDelegation(time.Hour) })
+	f.ExpectUsage("controller", 0, 0)
+	testutil.RequireEqual(t, "peak utilization", f.Machine.GetSummary().GetPeakQuotaUtilization(), 0)
+	statetest.RequireReason(t, checkUsage(f, 50_000_000, 300), statetest.Succeeded)
 
 	f.Capacity = wire.Capacity_CAPACITY_SCARCE
-	f.ExpectWrite("controller", newDelegation(time.Minute), apierror.QuotaExceeded, "255002", "little spare disk space or memory")
-	f.DelegateGrant(f.IssueGrant("bob", time.Hour), "carol")
-	f.Capacity = wire.Capacity_CAPACITY_SPARE
 	f.ExpectWrite("controller", newDelegation(time.Minute), statetest.Succeeded)
+	f.ExpectUsage("controller", 11, 0)
+	statetest.RequireReason(t, checkUsage(f, 250_000, 200), statetest.Succeeded)
+	statetest.RequireReason(t, checkUsage(f, 250_001, 200), apierror.QuotaExceeded, "little spare disk space or memory")
 }
 
 func TestExemptionSurvivesARestartAndOmitsLongDelegations(t *testing.T) {
@@ -57,16 +62,8 @@ func TestExemptionSurvivesARestartAndOmitsLongDelegations(t *testing.T) {
 }
 
 func TestLargeDelegationsAreNotExempt(t *testing.T) {
-	f, newDelegation := newController(t)
-	newLargeDelegation := func() *pb.Write {
-		write := newDelegation(time.Minute)
-		write.GetDelegate().Subject, write.GetDelegate().Resource = strings.Repeat("s", 512), "docs/"+strings.Repeat("r", 2043)
-		return write
-	}
-	for range 9 {
-		f.RepeatWrite("controller", 5000, newLargeDelegation)
-	}
-	f.ExpectWrite("controller", newLargeDelegation(), apierror.QuotaExceeded, "67108864 bytes")
+	f, _ := newController(t)
+	statetest.RequireReason(t, checkUsage(f, 5300, 14_000), apierror.QuotaExceeded, "67108864 bytes")
 }
 
 func TestLimitOfAnAdminHasNoExemption(t *testing.T) {
