@@ -37,6 +37,13 @@ func (b *hedgeBudget) countResults(now time.Duration, source *replica, resultCou
 	b.surplus += float64(resultCount) / resultsPerHedge
 }
 
+// restoreReserve returns up to tokenCount tokens to the reserve.
+func (b *hedgeBudget) restoreReserve(tokenCount int) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.surplus = max(b.surplus, min(0, b.surplus+float64(tokenCount)))
+}
+
 // admitAttempt reports whether the budget admits another attempt, and counts it if so.
 func (b *hedgeBudget) admitAttempt(now time.Duration) bool { return b.takeTokens(now, 1) }
 

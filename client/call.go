@@ -101,6 +101,7 @@ func (v *invocation[Response]) waitForOutcome() callOutcome[Response] {
 			if outcome.err == nil || !isFailoverError(outcome.err) {
 				now := readClock()
 				v.handleSuccess(now)
+				v.refundHedges(outcome.replica, now-outcome.sentAt)
 				v.router.hedgeBudget.countResults(now, outcome.replica, 1)
 				return outcome
 			}

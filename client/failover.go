@@ -59,6 +59,15 @@ func (f *failover) handleSuccess(now time.Duration) {
 	}
 }
 
+// refundHedges takes the first answer, which winner gave after latency. If that shows an idle replica, the
+// hedges that led to it have met a freeze and no overload, and the next freeze must find the reserve intact.
+func (f *failover) refundHedges(winner *replica, latency time.Duration) {
+	hedgeCount := slices.Index(f.tried, winner)
+	if hedgeCount > 0 && time.Duration(winner.getQueueingDelay(latency)) < f.router.client.config.HedgeDelay {
+		f.router.hedgeBudget.restoreReserve(hedgeCount)
+	}
+}
+
 // selectHedge returns the replica that should also get an overdue request, which has
 // waited for current, or nil if none should yet.
 func (f *failover) selectHedge(current *replica, now, waited time.Duration) *replica {

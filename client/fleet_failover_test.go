@@ -137,6 +137,25 @@ func TestFreezesAtPeakLoadCostMillisecondsAndStayInTheSite(t *testing.T) {
 	})
 }
 
+func TestFreezesInQuickSuccessionDoNotExhaustTheBudget(t *testing.T) {
+	runWithFakeTime(t, func(t *testing.T, cluster *fakeCluster) {
+		replicas := []*fakeReplica{cluster.addReplica("a1"), cluster.addReplica("a2")}
+		sdk := cluster.newReadyClient()
+		time.Sleep(time.Second)
+		for freezeIndex := range 30 {
+			frozen := replicas[freezeIndex%2]
+			frozen.isPaused.Store(true)
+			startedAt := time.Now()
+			getAnsweringReplica(t, sdk)
+			if latency := time.Since(startedAt); latency > 15*time.Millisecond {
+				t.Fatalf("the check during freeze %d took %v", freezeIndex, latency)
+			}
+			frozen.isPaused.Store(false)
+			time.Sleep(20 * time.Millisecond)
+		}
+	})
+}
+
 func TestChecksReturnAtOnceAfterAShortPauseOfTheSite(t *testing.T) {
 	runWithFleet(t, func(t *testing.T, f *fleet) {
 		setPaused(f.local, true)

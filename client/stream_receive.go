@@ -138,5 +138,10 @@ func (s *checkStream) deliverResult(answered *answeredCheck, header *pb.CheckStr
 			return
 		}
 	}
+	if attempts := answered.attempts; attempts != nil && !attempts.isFinished.Load() {
+		attempts.mutex.Lock()
+		attempts.failover.refundHedges(s.replica, readClock()-answered.queuedAt)
+		attempts.mutex.Unlock()
+	}
 	answered.finish(decision, nil)
 }

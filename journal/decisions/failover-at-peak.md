@@ -37,7 +37,8 @@ They were measured together, except for the last two.
 | **A bug:** a check that joined an unsent message whose checks were all hedged was not inspected for 2 s. | Each check advances the inspection. This alone took the slowest check from 2,065 to 104 ms. |
 | Moves from a stalled replica needed no budget, also into a queue of seconds. | The target's last heartbeat must have taken under 150 ms. Judging by the backlog, which needs two slow heartbeats, left 1.8 attempts per check over 5 s of overload. This has 1.25 over 10 s. |
 
-Refunding a hedge that wins was rejected on paper. A freeze costs a client one token, which 20 checks earn back, and in a mild congestion many hedges win by chance.
+**Wrong guess: a freeze costs one token, which 20 checks earn back.** Once idle streams sent few heartbeats, checks had to find every frozen replica, and two freezes exhausted
+a client's reserve in 1 of 25 runs. That check took 106 ms. A hedge that answers first, and within `HedgeDelay`, is now refunded. No replica with a queue answers that soon.
 
 ## What remains
 
