@@ -19,6 +19,7 @@ type Connection struct {
 	authenticator *Authenticator
 	listener      *Listener
 	acceptedAt    time.Time
+	rank          int64
 	hostSubject   string
 	// element is nil once the connection is closed. The listener's mutex guards it.
 	element        *list.Element
@@ -58,8 +59,8 @@ func GetEndpoint(stream net.Conn) eventloop.Endpoint {
 // IsAnonymous reports whether no valid credential has been presented on c.
 func (c *Connection) IsAnonymous() bool { return c.isAnonymous.Load() }
 
-// GetRank returns the admission.Input.Rank of c, by which older connections go first.
-func (c *Connection) GetRank() int64 { return c.acceptedAt.UnixNano() }
+// GetRank returns the admission.Input.Rank of c, by which the hosts that have been connected longest go first.
+func (c *Connection) GetRank() int64 { return c.rank }
 
 // AcceptsTokens reports whether an Authorization header has any effect.
 func (c *Connection) AcceptsTokens() bool { return c.authenticator.VerifyToken != nil }
@@ -124,6 +125,7 @@ func (c *Connection) Close() error {
 		c.listener.anonymous.Remove(c.element)
 		c.listener.authenticated.Remove(c.element)
 		c.element = nil
+		c.listener.ranks.removeConnection(c.hostSubject)
 		if counts := c.listener.subjectCounts; !c.isAnonymous.Load() {
 			if counts[c.countedSubject]--; counts[c.countedSubject] == 0 {
 				delete(counts, c.countedSubject)

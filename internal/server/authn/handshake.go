@@ -134,7 +134,7 @@ func (c *Connection) admitHandshake(ctx context.Context) error {
 	if err := c.listener.reconnects.waitForTurn(ctx, c.hostSubject, func() bool { return isDisconnected(c.Conn) }); err != nil {
 		return err
 	}
-	input := admission.Input{Subject: c.GetSubject(), Class: admission.Session, Rank: -c.GetRank(), Cost: acceptCost}
+	input := admission.Input{Subject: c.GetSubject(), Class: admission.Session, Rank: -c.acceptedAt.UnixNano(), Cost: acceptCost}
 	if err := c.authenticator.Admission.PaceInput(ctx, input); err != nil {
 		return err
 	}

@@ -55,6 +55,7 @@ type Listener struct {
 	anonymous, authenticated list.List
 	// subjectCounts counts the connections in authenticated.
 	subjectCounts map[string]int
+	ranks         hostRanks
 }
 
 // GetMemoryConnectionLimit returns the limit of each listener in a process that may use memoryBytes.
@@ -139,6 +140,7 @@ func (l *Listener) tryAddConnection(c *Connection) *Connection {
 		return l.anonymous.Front().Value.(*Connection)
 	}
 	c.acceptedAt, c.element = time.Now(), l.anonymous.PushBack(c)
+	c.rank = l.ranks.addConnection(c.hostSubject, c.acceptedAt)
 	return nil
 }
 
