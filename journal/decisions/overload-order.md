@@ -57,10 +57,35 @@ The timeout of 3 s and the deadline of 200 ms are unchanged. The replica had one
 A share above 100% means that the search ended too low. Only the SDK recovered within a second in both runs.
 
 - **Service by rank defeats batching.** The first connections got two system calls for each check, and gRPC answered 77,000/s. Reading them at most every 5 ms made that 114,000, in a build that also had the 250 ms.
-- **No gain is established** for ranking by host, or for letting a congestion outlast a short pause. Both were meant for JSON. The first was removed after these runs, and commit 2516a3e has it.
+- **No gain is established** for ranking by host, or for letting a congestion outlast a short pause. Both were meant for JSON. The first was removed after these runs, and [restored later](#ranking-by-host-measured-again).
 - **Refusing the batches of a connection that was unread for 500 ms** gave recoveries of 4.3 and 2.9 s, against 1.7 before. It was removed.
 - **Delaying the reader of batches by 5 ms** gave 40% and 57% in time, alternating with the table's last row. It was removed.
 - **A client that queues in arrival order limits the recovery.** At half the capacity, a backlog takes twice its service time to drain, and the replica cannot see or reorder it.
+
+## Ranking by host, measured again
+
+Ranking by host showed no gain above because the generator was saturated: it needs more time for a JSON check than the replica does.
+A scratch build therefore added 80 µs to each check on a loop and 2 ms to each handshake, which lowers the capacity to 5,000 to 14,000 checks/s.
+All replicas shared one core and the generator had five, on a busy 32-core VM. The command was `grantd bench --workload overload --interface json --grants 20000 --duration 1s`.
+The first two rows alternated, and the first three runs by host ranked by a hash of the address. No run had a violation.
+
+| Variant | In time, % of the capacity | Median | Recovery, s |
+|---|---|---|---|
+| Rank by the connection's age | 39, 8, 14, 39, 32, 38 | 35 | 4.5 to over 5 |
+| **Rank by host, then by age** | 59, 60, 75, 65, 50, 70 | 62 | 4.2 to 4.9 |
+| Also pace a host's handshakes once one of its checks has waited for 100 ms | 79, 76, 68, 53 | 72 | 4.2 to over 5 |
+| Also give those handshakes 5% of the core instead of 25% | 71, 49, and 41 without the row above | | 4.4 to over 5 |
+
+By age, every client keeps one timely connection and all of their queues grow. By host, some clients stay current. The last two rows are within the spread of the second, and were not kept.
+The second caller, which shares the generator's process, had 12 to 79 late checks of 5,000 in three runs by host, and 193 in one run by age.
+
+**The targets of 90% and one second are still missed for JSON.** The timely answers fall in the fourth second, when the first timeouts close connections.
+A client that queues in arrival order then holds 3 s of calls, and each new connection gets one that is about to time out. A refusal costs the replica as much
+as an answer, so it cannot empty that queue sooner. A client that drops old calls can, as the SDK and the agent do.
+
+Without the added costs the generator was saturated again, 100 to 230 ms late at its p99, and JSON had 4 to 6% in time with either rank. The gain is thus shown only on the slowed replica.
+Unary gRPC had 114% and 145% in one run with each rank, and recovered in 1.1 and 0.1 s. Those shares are high because the search for the capacity ended too low.
+The SDK's generator was 1.8 s late at its median, so its run is void. `polaris-vm` was not measured.
 
 ## Other measurements
 

@@ -21,4 +21,4 @@ Each run had 9.6M measured checks, no failed check or write, and no violation. L
 | **Median of 7b3e5770** | 0.272 | 0.84 | 3.4 | 115.7 | 96.5 | 1,275 | 0.3% | 0.33 | 74 |
 
 The check latency and the CPU time of 7b3e5770 are inside the range of the earlier build. Two figures are outside it: loading takes 13% less time,
-and the peak RSS is 20% higher. These runs do not show which change caused either.
+and the peak RSS is 20% higher. The likely cause of the second is that Pebble's cache was sized by the raised `GOMAXPROCS`. A later commit corrects that, and was not measured here.
