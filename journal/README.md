@@ -91,6 +91,7 @@ The [glossary](../docs/glossary.md) defines the terms. An entry's figures, names
 |  | [churn](measurements/churn.md) | Do memory, disk and apply latency stay flat for hours? |
 |  | [background-work](decisions/background-work.md) | How are sealing, compactions and checkpoints kept cheap, and behind other work? |
 |  | [restart](decisions/restart.md) | Where does the time of a restart or a restore go, and how is the index saved while it changes? |
+|  | [large-recovery](decisions/large-recovery.md) | How does a rejoin outrun the writes, and what bounds a start with 10M grants? |
 |  | [cluster-format](decisions/cluster-format.md) | How do the rules of apply change during a rolling upgrade? |
 |  | [migration-by-cold-start](decisions/migration-by-cold-start.md) | How do old formats open without being served? |
 |  | [fixtures-of-the-rules](decisions/fixtures-of-the-rules.md) | How does a test notice that a rule of a released format has changed? |
