@@ -7,7 +7,7 @@ A rejoin also had to outrun the log's tail of 16 bytes a grant, or start again. 
 
 ## Roofline
 
-The state has 2.0 GB, and its index 1.5 GB. A rebuild must read and decompress the grants (2.3 s of CPU), iterate over and decode them (2.5 s), write their
+The state has 2.0 GB, and its index 1.5 GB. By estimates from a profile, a rebuild must read and decompress the grants (2.3 s of CPU), iterate over and decode them (2.5 s), write their
 blocks into new pages (2.5 s) and enter them into the tables (5 s, mostly cache misses). Those 12 s take 6 s on two cores. On eight cores the slowest
 stage with one writer sets the bound, 2 to 3 s. **A rebuild therefore cannot reach 3.2 s on two cores**, and at best comes near it on eight.
 A transfer is bound by the export limit, and by one TCP window for each round trip: at most 4 MiB in 170 ms, or 25 MB/s.
