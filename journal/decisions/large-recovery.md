@@ -71,3 +71,6 @@ Not run: 30M grants, 25,000 writes/s, eight cores, a real link, and the effect o
 
 The peak RSS of `polaris` had risen from 1,059 to 1,275 MiB. Pebble's memtables and cache were sized from `GOMAXPROCS`, which a replica raises to 6 on two cores. They had 272 MiB instead of the intended 112,
 and of 80 before. They now follow the number of cores.
+
+That explains 192 MiB only where reads fill the cache. `BenchmarkChurn`, which reads few old grants, peaked at 952 MiB with the large sizes and 895 with the small ones, and took 10 s against 14 s of CPU for ten simulated minutes (one run each).
+A short `polaris` of 500,000 grants showed no difference.
