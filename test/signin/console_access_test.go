@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/chromedp/chromedp"
+
 	"polaris.example/grantd/test/harness"
 )
 
@@ -17,6 +18,7 @@ func TestPagesDescribeAccessAccurately(t *testing.T) {
 	s := startConsoleSession(t, harness.GetSharedCluster(t), false)
 	s.runAtEachWidth("former groups", testTrailOfAFormerMember)
 	s.runAtEachWidth("lost actions", testLostActions)
+	s.runAtEachWidth("tenant", testTenant)
 	s.runAtEachWidth("issued roles", testIssuedRolesBesideManyGrants)
 	s.runAtEachWidth("effective access", testEffectiveAccessOfAResource)
 	s.runAtEachWidth("entitlement mistakes", testEntitlementFormMistakes)

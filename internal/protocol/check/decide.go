@@ -8,7 +8,6 @@ import (
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/protocol/check/freshness"
 	"polaris.example/grantd/internal/protocol/clock"
-	"polaris.example/grantd/internal/state/access"
 	"polaris.example/grantd/internal/state/index"
 )
 
@@ -50,7 +49,7 @@ func (v *View) tryChecks(
 	if rights.Generation == 0 {
 		return false
 	}
-	v.evaluateChecks(batch, &before, &rights.OtherSubjects)
+	v.evaluateChecks(batch, &before, rights)
 	confirmingView := v
 	if batch.Yield != nil {
 		// The evaluation may have outlasted the lease and the evidence of v, which proved the state current when it began.
@@ -64,7 +63,7 @@ func (v *View) tryChecks(
 }
 
 // evaluateChecks gives a provisional decision to each check that proof covers and whose answer is released.
-func (v *View) evaluateChecks(batch *Batch, proof *freshness.Proof, otherSubjects *access.Permission) {
+func (v *View) evaluateChecks(batch *Batch, proof *freshness.Proof, rights CallerRights) {
 	var storage [model.QueryGroupSize]*Check
 	group := storage[:0]
 	for position := range batch.Checks {
@@ -75,8 +74,8 @@ func (v *View) evaluateChecks(batch *Batch, proof *freshness.Proof, otherSubject
 		case check.Decided:
 		case !check.acceptsProof(proof):
 			batch.Wait.round = batch.Wait.arrival.firstRound
-		case !otherSubjects.IsUnlimited && !otherSubjects.CoversQuery(batch.Caller, &check.Query):
-			check.Decided, check.Err = true, otherSubjects.GetQueryRefusal()
+		case !rights.CanCheckAnySubject && !rights.Scopes.CoversQuery(batch.Caller, &check.Query):
+			check.Decided, check.Err = true, rights.Scopes.GetQueryRefusal()
 		case progress.readIndex != 0 && v.ReleasedIndex >= max(progress.readIndex, v.LoadedIndex):
 			released := *proof
 			released.Horizon.Index = v.ReleasedIndex

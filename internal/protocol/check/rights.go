@@ -14,9 +14,20 @@ import (
 // CallerRights is what the access policy says of one caller, for as long as the View has the same access generation.
 type CallerRights struct {
 	// Generation is 0 unless the caller is accepted, and no unreleased change affects it.
-	Generation uint64
-	// OtherSubjects is where the caller may check a subject other than itself.
-	OtherSubjects access.Permission
+	Generation         uint64
+	CanCheckAnySubject bool
+	// Scopes is where the caller may check other subjects. It is nil unless the caller is a checker with scopes.
+	Scopes *access.Permission
+}
+
+func newCallerRights(generation uint64, policy *access.Policy, caller *wire.Caller) CallerRights {
+	rights := CallerRights{Generation: generation, CanCheckAnySubject: policy.IsAuthorized(caller, access.CheckAnySubject, access.Cluster)}
+	if !rights.CanCheckAnySubject {
+		if permission := policy.ResolvePermission(caller, access.CheckAnySubject); !permission.IsEmpty() {
+			rights.Scopes = new(permission)
+		}
+	}
+	return rights
 }
 
 // GetCallerRights returns the rights with which a SharedView may answer caller.
@@ -29,10 +40,7 @@ func (v *View) GetCallerRights(caller *wire.Caller) CallerRights {
 	if policy == nil || !isAuthenticated(policy, caller) {
 		return CallerRights{}
 	}
-	return CallerRights{
-		Generation:    v.accessGeneration,
-		OtherSubjects: policy.ResolvePermission(caller, access.CheckAnySubject),
-	}
+	return newCallerRights(v.accessGeneration, policy, caller)
 }
 
 // authorizeCaller returns the rights of the caller of batch under proof, or its refusal. If it returns neither, it has set batch.Wait.
@@ -52,10 +60,7 @@ func (v *View) authorizeCaller(batch *Batch, proof *freshness.Proof, cached Call
 	if failure := policy.Authenticate(batch.Caller, proof.Interval); failure != nil {
 		return CallerRights{}, failure
 	}
-	return CallerRights{
-		Generation:    v.accessGeneration,
-		OtherSubjects: policy.ResolvePermission(batch.Caller, access.CheckAnySubject),
-	}, nil
+	return newCallerRights(v.accessGeneration, policy, batch.Caller), nil
 }
 
 // isWithinValidity is the part of authentication that CallerRights cannot cache.

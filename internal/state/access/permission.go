@@ -94,14 +94,14 @@ var (
 	ErrOutsideScopes = apierror.NewForField(apierror.PermissionDenied, "resource", "is outside the scopes of the caller's checker role")
 )
 
-// CoversQuery reports whether caller, whose permission for CheckAnySubject is p, may check query.
+// CoversQuery reports whether caller, whose permission for CheckAnySubject is p or nil, may check query.
 func (p *Permission) CoversQuery(caller *wire.Caller, query *model.Query) bool {
-	return query.Subject == caller.GetSubject() || p.Covers(model.Pattern{Text: query.Resource})
+	return query.Subject == caller.GetSubject() || p != nil && p.Covers(model.Pattern{Text: query.Resource})
 }
 
 // GetQueryRefusal returns the error for a check for which CoversQuery is false.
 func (p *Permission) GetQueryRefusal() *apierror.Error {
-	if p.IsEmpty() {
+	if p == nil {
 		return errForeignSubject
 	}
 	return ErrOutsideScopes
