@@ -344,6 +344,12 @@ var regressionMutants = []mutant{
 		expectedFailure: `applied an old access rule`,
 	},
 	{
+		name:            "check applies an unreleased scope",
+		edits:           []edit{{"protocol/check/access_history.go", "first.IsEqual(&second)", "first.IsUnlimited == second.IsUnlimited"}},
+		scenario:        "TestChangesOfACheckersScopesAreLinearizable",
+		expectedFailure: `applied an old access rule`,
+	},
+	{
 		name:            "read shows an unreleased suspension",
 		edits:           []edit{{"protocol/check/read.go", "r.Wait.index = summary.AccessChangedIndex", ""}},
 		scenario:        "TestChangesOfAccessAreLinearizable",

@@ -47,12 +47,17 @@ func (s scenario) callAs(m *machine, caller *wire.Caller, isRead bool, done func
 // requireAtomicChange runs write while caller calls every node. Once a call has
 // had the outcome that the write causes, or the write is acknowledged, every later call must have it.
 func (s scenario) requireAtomicChange(caller *wire.Caller, write *pb.Write, isRefusalExpected bool) {
+	s.requireAtomicChangeOfCalls(caller, write, isRefusalExpected, 0.5)
+}
+
+// requireAtomicChangeOfCalls is requireAtomicChange for a caller of whose calls readShare are reads.
+func (s scenario) requireAtomicChangeOfCalls(caller *wire.Caller, write *pb.Write, isRefusalExpected bool, readShare float64) {
 	isVisible := false
 	for offset := time.Duration(0); offset < 200*time.Millisecond; offset += 2 * time.Millisecond {
 		s.scheduleEvent(offset, func() {
 			for _, m := range s.machines {
 				wasVisible, startedAt := isVisible, s.now
-				s.callAs(m, caller, s.drawChance(0.5), func(failure *apierror.Error) {
+				s.callAs(m, caller, s.drawChance(readShare), func(failure *apierror.Error) {
 					if (failure != nil) == isRefusalExpected {
 						isVisible = true
 					} else if wasVisible {
@@ -89,6 +94,17 @@ func TestChangesOfAccessAreLinearizable(t *testing.T) {
 	s.requireAtomicChange(caller, &pb.Write{Operation: &pb.Write_ReinstateSubject{ReinstateSubject: newSuspension()}}, false)
 	revocation := &pb.RevokeCertificateRequest{OperationId: s.newOperationID(), SerialNumber: caller.CertificateSerial}
 	s.requireAtomicChange(caller, &pb.Write{Operation: &pb.Write_RevokeCertificate{RevokeCertificate: revocation}}, true)
+}
+
+func TestChangesOfACheckersScopesAreLinearizable(t *testing.T) {
+	s := newScenario(t, Options{Seed: 1})
+	caller := newCaller("service:tenant")
+	newRole := func(scope string) *pb.RoleRequest {
+		return &pb.RoleRequest{OperationId: s.newOperationID(), Subject: caller.Subject, Role: "checker", Scopes: []string{scope}}
+	}
+	s.requireWrite(s.getLeader(), &pb.Write{Operation: &pb.Write_AddRole{AddRole: newRole("other/**")}})
+	s.requireAtomicChangeOfCalls(caller, &pb.Write{Operation: &pb.Write_AddRole{AddRole: newRole(productionQuery.Resource)}}, false, 0)
+	s.requireAtomicChangeOfCalls(caller, &pb.Write{Operation: &pb.Write_RemoveRole{RemoveRole: newRole(productionQuery.Resource)}}, true, 0)
 }
 
 func TestRestoredNodeRefusesARetiredAuthority(t *testing.T) {
