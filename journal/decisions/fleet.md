@@ -64,6 +64,22 @@ Resumption saves a fifth, because the key exchange and the chain remain. It also
 lost its ticket keys. 17,000 hosts make 102,000 handshakes while a site is lost, which over 10 s is about one core on each of eight replicas. Handshakes already
 run outside the event loops, under admission control. Caching verified chains would gain only in the generator, whose hosts share a certificate.
 
+## A surge still delays established callers by a few milliseconds
+
+One replica on two cores answered 4,000 checks/s over 200 connections, while a second generator opened 6,250 connections at about 850 a second. Per core that is
+2.7 times the surge of `global`. No check failed. The table has the median one-second p99 during the surge, for each run. Without a surge it was 0.5 to 2 ms. The VM was busy, and the variants alternated.
+
+| Variant | p99, ms |
+|---|---|
+| As released | 4.5 to 8.1 in eight runs, and 20 in one whose generator was late |
+| `GOGC=off`. I suspected the handshakes' garbage. | 3.6, 6.1 |
+| At most one handshake per two cores computes at a time | 3.7 to 3.9 in four |
+| `sched_yield` after each step of a handshake | 2.7 to 5.1 in four |
+| Both | 2.7 to 5.6 in four |
+
+The delays cluster around the kernel's tick of 4 ms, so I infer that a loop waits for a core on which handshakes follow each other without a pause. Neither change was kept.
+Each gains under 2 ms, and I did not test what it costs on saturated cores, where a yield forfeits a time slice and a second queue bypasses the fair one.
+
 ## Spreading the load
 
 Checks need no new mechanism. A client draws a replica of its site for each check, and avoids one that is twice as slow, so the load follows capacity and

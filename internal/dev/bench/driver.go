@@ -144,7 +144,7 @@ func (d *Driver) loadPlannedGrants(
 	ctx context.Context, grantCount int, onProgress func(grantCount int), plan func(now history.Time) *plannedWrite,
 ) error {
 	group, groupContext := errgroup.WithContext(ctx)
-	sendWindow := loadwindow.New(max(1, loadConcurrency/d.shardCount) * loadBatchSize)
+	sendWindow := loadwindow.New(max(1, d.workload.LoadBatchCount/d.shardCount) * loadBatchSize)
 	for batchNumber, remaining := 0, grantCount; remaining > 0 && groupContext.Err() == nil; batchNumber++ {
 		// The first batches are small, so that a small population also has parents to delegate from.
 		batch := make([]*plannedWrite, min(remaining, loadBatchSize, familySize+batchNumber*batchNumber))

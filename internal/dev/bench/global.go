@@ -22,6 +22,7 @@ func (w *Workload) setGlobalParameters() {
 		w.Lifetimes = append(w.Lifetimes, Lifetime{Share: jobShare / maxJobMinutes, Duration: duration, IsJob: true})
 	}
 	w.Duration, w.WriteCostDuration = 4*time.Minute, 10*time.Second
+	w.LoadBatchCount = 40 // A batch takes about half a second between continents.
 	w.CheckRate, w.PeakCheckFactor = 500_000, 2
 	w.WriteRate, w.PeakWriteFactor = 10_000, 2.5
 	w.SiteShares, w.FaultSite = map[string]float64{busiestSite: 0.6, "b": 0.25, "c": 0.15}, busiestSite

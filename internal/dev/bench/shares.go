@@ -77,6 +77,7 @@ func (w *Workload) getPart(part Part, siteName string, sites []Site) (Workload, 
 	result, generatorIndex := *w, max(0, siteIndex)*maxPartCount+part.Number-1
 	err := result.ScaleSize(trafficShare)
 	result.HostCount, result.DescendantCount = scaleCount(w.HostCount, hostShare), 0
+	result.LoadBatchCount = scaleCount(w.LoadBatchCount, trafficShare)
 	// The writes of the other generators would count in the cost of this one's.
 	result.WriteCostDuration = 0
 	if generatorIndex == 0 {

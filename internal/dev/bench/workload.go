@@ -28,6 +28,8 @@ type Workload struct {
 	// GroupCount, if positive, makes the grants use that many nested groups, action sets and wildcards.
 	GroupCount int
 	Lifetimes  []Lifetime
+	// LoadBatchCount is the number of batches that all generators together have in flight while they load the grants.
+	LoadBatchCount int
 	// Duration is the measured time, which follows WarmUp. In a workload with steps it is that of one step.
 	Duration, WarmUp time.Duration
 	// WriteCostDuration, if positive, is how long a load of writes alone follows the measurement of a cluster.
@@ -117,7 +119,7 @@ func NewWorkload(name string) (Workload, error) {
 		},
 		Duration: time.Minute, WarmUp: 2 * time.Second,
 		CheckRate: 40_000, WriteRate: 400, ContendedShare: 0.002,
-		Interface: InterfaceSDK, ConnectionCount: 5000, Seed: 1,
+		Interface: InterfaceSDK, ConnectionCount: 5000, Seed: 1, LoadBatchCount: loadConcurrency,
 	}
 	switch name {
 	case Polaris:
