@@ -68,7 +68,7 @@ var pacingMutants = []mutant{
 	},
 	{
 		name:            "window ignores the delay",
-		edits:           []edit{{pacerFile, "/float64(max(delay, 1))-1", ""}},
+		edits:           []edit{{pacerFile, "/float64(max(delay, 1))-1", "+0*float64(delay)"}},
 		scenario:        "TestBulkLoadCostsASlowVoterNoLease",
 		expectedFailure: `took a quorum round|with error LAGGING`,
 	},

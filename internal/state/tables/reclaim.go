@@ -127,7 +127,7 @@ func (r *reclaimer) deleteGrants(t sweeper, reclaimable keyspace.Bucket, budget 
 		return false
 	}
 	if r.deletion.bucket != oldest {
-		r.deletion = newBucketDeletion(oldest, t.isGrantScanCheaper(oldest))
+		r.deletion = newBucketDeletion(oldest, true)
 	}
 	if r.deletion.deleteRecords(t, budget) {
 		r.deletion = bucketDeletion{}

@@ -62,20 +62,25 @@ func newBucketDeletion(b keyspace.Bucket, scansGrants bool) bucketDeletion {
 	return bucketDeletion{bucket: b, scansGrants: scansGrants, listingCursor: firstKey}
 }
 
-// isGrantScanCheaper compares a scan of all grants with a read of each grant of b. A grant has about the size of its listing entries.
-func (s sweeper) isGrantScanCheaper(b keyspace.Bucket) bool {
-	estimateSize := func(prefix []byte) uint64 {
-		size, err := s.database.store.EstimateSize(prefix, getPrefixEnd(prefix))
-		s.SetError(err)
+// isGrantScanCheaper compares the remaining scan with a read of each grant of the bucket. A grant has about the size of its listing entries.
+func (d *bucketDeletion) isGrantScanCheaper(t sweeper) bool {
+	estimateSize := func(lower, upper []byte) uint64 {
+		size, err := t.database.store.EstimateSize(lower, upper)
+		t.SetError(err)
 		return size
 	}
-	return estimateSize(newBucketPrefix(keyspace.PrefixListing, b))*keysPerRead > estimateSize([]byte{keyspace.PrefixGrant})
+	prefix := newBucketPrefix(keyspace.PrefixListing, d.bucket)
+	return estimateSize(prefix, getPrefixEnd(prefix))*keysPerRead > estimateSize(d.grantCursor, getKeyAfter(d.lastGrantKey))
 }
 
 // deleteRecords deletes records within budget, and reports whether none remains.
 func (d *bucketDeletion) deleteRecords(t sweeper, budget *deletionBudget) bool {
 	if d.listingCursor != nil {
 		d.advanceListing(t, budget)
+		if d.listingCursor == nil && d.grantCursor != nil && !d.isGrantScanCheaper(t) {
+			*d = newBucketDeletion(d.bucket, false)
+			return false
+		}
 	}
 	if d.listingCursor == nil && d.grantCursor != nil {
 		d.advanceGrantScan(t, budget)
