@@ -62,7 +62,8 @@ func newBucketDeletion(b keyspace.Bucket, scansGrants bool) bucketDeletion {
 	return bucketDeletion{bucket: b, scansGrants: scansGrants, listingCursor: firstKey}
 }
 
-// isGrantScanCheaper compares the remaining scan with a read of each grant of the bucket. A grant has about the size of its listing entries.
+// isGrantScanCheaper compares the remaining scan with a read of each grant of the bucket.
+// A grant has about the size of its listing entries.
 func (d *bucketDeletion) isGrantScanCheaper(t sweeper) bool {
 	estimateSize := func(lower, upper []byte) uint64 {
 		size, err := t.database.store.EstimateSize(lower, upper)
