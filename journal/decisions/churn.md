@@ -63,3 +63,21 @@ A replica reclaims far more slowly: 256 grants for each transaction, and one for
 
 ## The steady state
 
+`BenchmarkJobChurn -job-write-rate 5000` ran once on three cores, with its data on tmpfs. Its controller has no role and the built-in quota. Of its writes, 90% delegate and 10% revoke, and none was refused.
+
+| Minute | Retained grants | RSS, MiB | Arena, MiB | State, MiB | Raft log, MiB | CPU for each write, µs | Of which apply |
+|---|---|---|---|---|---|---|---|
+| 20 | 5.40M | 1,530 | 881 | 1,102 | 99 | 45 | 23 |
+| 40 | 10.80M | 2,634 | 1,763 | 2,063 | 184 | 51 | 21 |
+| 60 | 16.20M | 3,600 | 2,640 | 3,069 | 265 | 54 | 25 |
+| 70 | 18.11M | 4,187 | 2,958 | 3,424 | 293 | 76 | 27 |
+| 80 | 18.46M | 4,278 | 3,024 | 3,579 | 298 | 101 | 47 |
+| 90 | 18.46M | 4,204 | 3,034 | 3,679 | 301 | 93 | 36 |
+
+The arena has 172 bytes for each grant, against 171 before any was freed, so merging wastes under 1%. The state varies with the compactions, and 90 minutes are too few to show its plateau. [An earlier run](write-path.md#hours-of-churn) of three hours does.
+
+**At 30M live grants and 10,000 writes/s, I estimate 11.4 GiB of RSS.** That is 36.9M retained jobs at 219 bytes, of which 4.3M are live, and 25.7M other grants at 145 bytes.
+It omits the check process and the larger caches of eight cores, so the margin to 12 GiB is small. The state would take about 12 GiB of disk. Nothing was run at that size.
+
+In a profile of that run's deletions, reading each deleted grant for the digest took 28% of apply. The choice between those reads and a scan compared a bucket with all grants, although the scan covers only the bucket's IDs.
+It now compares that range. With 3M other grants and 1,000 writes/s, apply then took 31 µs for each write during the deletions, and 21 before them. I did not run the earlier choice on that workload.
