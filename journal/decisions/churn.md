@@ -80,4 +80,4 @@ The arena has 172 bytes for each grant, against 171 before any was freed, so mer
 It omits the check process and the larger caches of eight cores, so the margin to 12 GiB is small. The state would take about 12 GiB of disk. Nothing was run at that size.
 
 In a profile of that run's deletions, reading each deleted grant for the digest took 28% of apply. The choice between those reads and a scan compared a bucket with all grants, although the scan covers only the bucket's IDs.
-It now compares that range. With 3M other grants and 1,000 writes/s, apply then took 31 µs for each write during the deletions, and 21 before them. I did not run the earlier choice on that workload.
+It now compares that range. With 3M other grants and 1,000 writes/s, those reads fell below 1% of the profile, and apply took 31 to 50 µs for each write during the deletions. I did not run the earlier choice on that workload.
