@@ -54,3 +54,11 @@ on a machine with a load average above 70. Each figure is the wall time of one c
 | Applied again, reusing 2,000 names | 138,008 | 13.9 s |
 
 An apply that was interrupted after 10,000 items continued in a second run, during which the replica `a1` was killed. A third run found no difference, and so no duplicate grant.
+
+## The order of a large change
+
+The first order was definitions, deny rules, new access, revocations, so that no valid access was interrupted. An independent test showed that it allowed what neither file allows:
+a widened action set reached a grant that was about to be revoked, and a new grant reached a member who was about to be removed. That lasted 24 to 300 ms, or until the next run if a write was refused.
+
+No order of separate writes avoids both errors. Members are now removed first and added last, and changed definitions are one atomic write between the revocations and the new grants.
+Without such a change, new grants still precede revocations, because a decision uses a single grant. A seeded test checks every intermediate state.

@@ -3,7 +3,6 @@ package manifest
 import (
 	"context"
 	"regexp"
-	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -12,29 +11,6 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model/apierror"
-)
-
-// phase orders the writes of a plan. No write depends on another of its phase, and a phase starts only if all before it succeeded.
-type phase int
-
-const (
-	phaseClaim phase = iota
-	// phaseClear removes what would make a later write fail.
-	phaseClear
-	phaseGroups
-	phaseRenew
-	// The phases from phaseDefine to phaseUndeny are one atomic write if they fit. Otherwise new deny rules precede new access,
-	// and that precedes the revocation of the access which it replaces.
-	phaseDefine
-	phaseDeny
-	phaseGrant
-	phaseRevoke
-	phaseUndeny
-	// phaseAuthorize has the entitlements, the roles and the administrators of groups.
-	phaseAuthorize
-	phaseDelete
-	phaseRelease
-	phaseCount
 )
 
 const (
@@ -82,42 +58,22 @@ type application struct {
 	errors errorList
 }
 
-// Apply sends the writes, and stops at the first phase with a failure. A new plan then continues from what has succeeded.
+// Apply sends the writes, and stops at the first step with a failure. A new plan then continues from what has succeeded.
 func (p *Plan) Apply(ctx context.Context, writer Writer) (Result, error) {
 	a := &application{writer: writer}
-	for current := phaseClaim; current < phaseCount && a.errors.count == 0; current++ {
-		if atomicWrites := p.listAtomicWrites(current); len(atomicWrites) > 1 {
-			a.sendBatch(ctx, atomicWrites, true)
-			current = phaseUndeny
+	for _, current := range p.listSteps() {
+		if current.isAtomic {
+			a.sendBatch(ctx, current.writes, true)
 			continue
 		}
 		var group errgroup.Group
 		group.SetLimit(concurrentBatchCount)
-		for _, batch := range splitIntoBatches(p.writesByPhase[current]) {
+		for _, batch := range splitIntoBatches(current.writes) {
 			group.Go(func() error { a.sendBatch(ctx, batch, false); return nil })
 		}
 		_ = group.Wait() // The errors are in a.errors.
 	}
 	return a.result, a.errors.joinErrors()
-}
-
-// listAtomicWrites returns nil unless the phases that start with first fit in one atomic write.
-func (p *Plan) listAtomicWrites(first phase) []plannedWrite {
-	if first != phaseDefine {
-		return nil
-	}
-	writes, nestingCount := slices.Concat(p.writesByPhase[phaseDefine:phaseUndeny+1]...), 0
-	byteCount := 0
-	for _, planned := range writes {
-		byteCount += planned.write.SizeVT()
-		if planned.write.GetAddMember().GetMemberGroup() != "" {
-			nestingCount++
-		}
-	}
-	if len(writes) > maxAtomicWriteCount || nestingCount > 1 || byteCount > maxBatchBytes/4 {
-		return nil
-	}
-	return writes
 }
 
 func splitIntoBatches(writes []plannedWrite) (batches [][]plannedWrite) {

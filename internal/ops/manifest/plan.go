@@ -226,7 +226,7 @@ func (p *planner) planDeletions(records []Record) {
 			p.addRevoke(change, record)
 		case *pb.AddMemberRequest:
 			// Another change may nest the two groups the other way round.
-			p.addMemberRemoval(map[bool]phase{true: phaseClear, false: phaseRevoke}[spec.MemberGroup != ""], change, spec, p.Owner)
+			p.addMemberRemoval(map[bool]phase{true: phaseClear, false: phaseRemoveMember}[spec.MemberGroup != ""], change, spec, p.Owner)
 		default:
 			p.planNamedDeletion(change, record)
 		}

@@ -105,11 +105,20 @@ func (p *planner) planMembership(item Item, records []Record) {
 	request.Owner = p.Owner
 	write := &pb.Write{Operation: &pb.Write_AddMember{AddMember: request}}
 	if len(records) == 0 {
-		p.addWrite(phaseGrant, p.addCreation(item), write)
+		p.addWrite(phaseAddMember, p.addCreation(item), write)
 		return
 	}
 	record := findLastEnding(records)
-	switch differences, isRenewable := p.compareValidity(item, record); {
+	differences, isRenewable := p.compareValidity(item, record)
+	// Two concurrent applies can leave a second record that starts before the declared one.
+	for _, other := range records {
+		if p.resolveValidity(other.Item).start.Before(p.resolveValidity(record.Item).start) &&
+			p.resolveValidity(item).start.After(p.state.getTime()) {
+			differences, _ = p.compareValidity(item, other)
+			isRenewable = false
+		}
+	}
+	switch {
 	case len(differences) == 0:
 	case isRenewable:
 		p.addRenewal(item, &pb.RenewRequest{MembershipId: record.ID}, differences)
@@ -117,7 +126,7 @@ func (p *planner) planMembership(item Item, records []Record) {
 		change := p.addChange(Replace, item, differences)
 		change.Effect = delegationsEffect
 		p.addMemberRemoval(phaseClear, change, request, p.Owner)
-		p.addWrite(phaseGrant, change, write)
+		p.addWrite(phaseAddMember, change, write)
 	}
 }
 

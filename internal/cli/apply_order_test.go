@@ -1,0 +1,86 @@
+package cli_test
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"testing"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/client"
+	"polaris.example/grantd/internal/base/testutil"
+	"polaris.example/grantd/internal/ops/manifest"
+)
+
+// listAllowedQueries returns a bit for each check that drawConfiguration can allow, which is set if the server allows it.
+func (f *applyFixture) listAllowedQueries() (allowedBits uint) {
+	for index := range 12 {
+		explanation, err := f.server.Explain(f.Context(), &pb.CheckRequest{
+			Subject: fmt.Sprint("u", index/4), Action: []string{"read", "write"}[index/2%2], Resource: []string{"a", "b"}[index%2],
+		})
+		if err != nil {
+			f.Error(err)
+		} else if explanation.Decision.Allowed {
+			allowedBits |= 1 << index
+		}
+	}
+	return allowedBits
+}
+
+// observingWriter collects the checks that are allowed after any batch.
+type observingWriter struct {
+	*applyFixture
+	mutex       sync.Mutex
+	allowedBits uint
+}
+
+func (w *observingWriter) BatchWrite(ctx context.Context, request *pb.BatchWriteRequest) (*pb.BatchWriteResponse, error) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	response, err := w.server.BatchWrite(ctx, request)
+	w.allowedBits |= w.listAllowedQueries()
+	return response, err
+}
+
+// applyAndObserve applies content with --prune, and returns the checks that were allowed at any point.
+func (f *applyFixture) applyAndObserve(content string) (allowedBits uint) {
+	connection, err := client.New(client.Config{Endpoints: []client.Endpoint{{Address: f.address}}, Plaintext: true})
+	testutil.RequireNoError(f, err)
+	defer connection.Close()
+	file, err := manifest.ParseFile(strings.NewReader(content), nil)
+	testutil.RequireNoError(f, err)
+	state, err := manifest.ReadState(f.Context(), connection, file.Owner, file.Items)
+	testutil.RequireNoError(f, err)
+	plan, err := manifest.NewPlan(state, file.Items, manifest.Options{Owner: file.Owner, Prune: true})
+	testutil.RequireNoError(f, err)
+	writer := &observingWriter{applyFixture: f}
+	_, err = plan.Apply(f.Context(), writer)
+	testutil.RequireNoError(f, err)
+	return writer.allowedBits
+}
+
+func TestLargeApplyAllowsOnlyWhatTheOldOrTheNewFileAllows(t *testing.T) {
+	f, random := newApplyFixture(t), rand.New(rand.NewPCG(1, 0))
+	for round := range 60 {
+		content, _ := drawConfiguration(random)
+		// These grants keep the change from being atomic.
+		filler := "grants:\n"
+		for index := range 51 {
+			filler += fmt.Sprintf("  - {subject: other%d, resource: round%d, actions: read}\n", index, round)
+		}
+		before := f.listAllowedQueries()
+		during := f.applyAndObserve(strings.Replace(content, "grants:\n", filler, 1))
+		if excess := during &^ (before | f.listAllowedQueries()); excess != 0 {
+			t.Fatalf("round %d allowed the checks %012b, which neither file allows:\n%s", round, excess, content)
+		}
+	}
+}
+
+func TestDenyRuleOutlastsAGroupThatIsPrunedWithIt(t *testing.T) {
+	f := newApplyFixture(t)
+	f.applyFile("owner: x\ndefault_ttl: 1d\ngroups: [{name: g}]\ndeny_rules: [{name: rule, resource: a, actions: read}]\n", "")
+	f.runCommands("group add-member g u0 --ttl 1h", "grant --group g read a --ttl 1h")
+	testutil.RequireEqual(t, "allowed checks", f.applyAndObserve("owner: x\n"), 0)
+}
