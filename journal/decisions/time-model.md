@@ -76,7 +76,7 @@ because a delayed request looks like an earlier freeze with a delayed reply. But
 | The higher of the retained bound, and the round's bound less the time since the check arrived | The first holds without a freeze, and the second always. Checks that arrived after the stall were still 202 ms ahead: a repeated observation keeps the age that the delayed reply gave it. |
 | **The same, with each observation's age as its latest reply gives it** | Chosen. The test's limit of 100 ms now holds for every proof. The inherited age still ends the evidence's life, and still counts for every other bound. |
 
-No scenario fails without the second term. The local witness must overlap the round's evidence, so the first term is too low by at most the width of that evidence. A unit test covers the term.
+A first guess was that no scenario fails without the second term. An independent sweep of freezes under stalled links refuted it: one seed then had an interval 323 ms before its call. That seed is now a test with a mutant.
 
 ## Rejecting a witness, and readmitting it
 

@@ -90,6 +90,12 @@ var confirmationMutants = []mutant{
 		expectedFailure: "upper bound of a check",
 	},
 	{
+		name:            "a delayed round does not bound the arrival",
+		edits:           []edit{{proofFile, "max(arrivedBy, v.narrow", "max(0*arrivedBy, v.narrow"}},
+		scenario:        "TestIntervalAfterAFreezeIsNotBeforeTheArrival",
+		expectedFailure: "missed its call",
+	},
+	{
 		name:            "read ignores the confirmed interval",
 		edits:           []edit{{"protocol/check/read.go", "kind == freshness.Confirmation", "false"}},
 		scenario:        "TestConfirmerSuppliesTheTimeAfterAShortFreeze",
