@@ -72,5 +72,11 @@ Not run: 30M grants, 25,000 writes/s, eight cores, a real link, and the effect o
 The peak RSS of `polaris` had risen from 1,059 to 1,275 MiB. Pebble's memtables and cache were sized from `GOMAXPROCS`, which a replica raises to 6 on two cores. They had 272 MiB instead of the intended 112,
 and of 80 before. They now follow the number of cores.
 
-That explains 192 MiB only where reads fill the cache. `BenchmarkChurn`, which reads few old grants, peaked at 952 MiB with the large sizes and 895 with the small ones, and took 10 s against 14 s of CPU for ten simulated minutes (one run each).
-A short `polaris` of 500,000 grants showed no difference.
+| Peak RSS, one run each, MiB | Before | After |
+|---|---|---|
+| Three replicas sized for two cores, after a load of 3M grants | 1,164, 1,152, 1,162 | 1,025, 988, 977 |
+| The same after 45 s (before) and 80 s (after) at 1,200 writes/s | 1,170, 1,225, 1,165 | 1,032, 990, 995 |
+| A short `polaris` of 500,000 grants | 616 to 680 | 624 to 641 |
+| `BenchmarkChurn`, which reads few old grants | 952 | 895 |
+
+Only the last row isolates this change. There, ten simulated minutes took 10 s of CPU before and 14 s after.
