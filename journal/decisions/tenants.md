@@ -23,6 +23,7 @@ that of a member, is delivered to every scoped watcher, without its names.
 The prefix is a field of a scope, so removal, dormancy, backups and the replay after a data loss needed no change.
 
 Hiding names from lists was not enough. An issuer could grant its own resource to another tenant's group, and its auditor could then list the members. Such grants and delegations are refused.
+A test as a user then found the same disclosure through an entitlement's requesters and through a condition's required groups, so those are refused too.
 Deriving ownership only from the present bindings would expose a tenant's groups between the departure of one issuer and the appointment of the next, so a group and a set also record it.
 
 Action sets stay readable by exact name. The tenant's users have no role, and the console must show them what their grants allow.

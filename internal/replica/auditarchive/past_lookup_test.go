@@ -368,3 +368,32 @@ func TestPastLookupRequiresTheGroupsOfAMemberWhoDelegatedARenewedGrant(t *testin
 	h.advanceTime(time.Hour)
 	testutil.RequireEqual(t, "refusal count", h.compareAnswers(h.a), 0)
 }
+
+func TestPastLookupsResumeFromALargeBaselineAfterADataLoss(t *testing.T) {
+	t.Parallel()
+	const grantCount, batchSize = 2*eventsPerRecord*recordsPerPart + 100, 100
+	f := newFixture(t)
+	f.b.isDown = true
+	for first := 0; first < grantCount; first += batchSize {
+		var writes []*pb.Write
+		for number := first; number < min(first+batchSize, grantCount); number++ {
+			writes = append(writes, f.newGrant(fmt.Sprint("user:", number), "a/x"))
+		}
+		f.applyWrites("admin", writes...)
+	}
+	f.applyEntry(&wire.LogEntry{ColdStart: &wire.ColdStart{DataLoss: true}})
+	f.advanceTime(time.Second)
+	f.advanceTime(5 * time.Minute)
+	acceptance := f.applyWrites("admin", f.parseWrite(`accept_grants {revocations_repeated: true}`))[0]
+	testutil.RequireEqual(t, "error of the acceptance", acceptance.GetError().GetMessage(), "")
+	beforeBaseline := f.now.ToProto()
+	f.advanceTime(baselineDelay + time.Minute)
+	f.applyWrites("admin", f.parseWrite(`revoke_subject {subject: "user:7"}`))
+	at := f.now.ToProto()
+	f.advanceTime(time.Minute)
+	_, err := f.a.listAccesses("", "a/x", "read", beforeBaseline, 1000)
+	testutil.RequireEqual(t, "reason before the baseline", apierror.From(err).Reason, apierror.FailedPrecondition)
+	accesses, err := f.a.listAccesses("", "a/x", "read", at, 1000)
+	testutil.RequireEqual(t, "result count and error", fmt.Sprint(len(accesses), err), fmt.Sprint(grantCount-1, nil))
+	testutil.RequireEqual(t, "part count", len(f.a.getBaselines()[0].Parts), 3)
+}

@@ -120,7 +120,12 @@ func TestScopeOfAllResourcesGivesNoRightsOnTheCluster(t *testing.T) {
 
 func TestIssuerChangesOnlyTheNamesWithItsPrefix(t *testing.T) {
 	f := newTenantsFixture(t)
+	f.RunWrite("admin", `put_condition {name: "globex-only" required_groups: "globex.dev"}`)
+	f.RunWrite("globex-issuer", `grant {group: "*" resource: "globex/x" actions: "read" ttl {seconds: 60} condition: "globex-only"}`)
 	for _, write := range []string{
+		`grant {group: "*" resource: "acme/x" actions: "read" ttl {seconds: 60} condition: "globex-only"}`,
+		`create_entitlement {entitlement {name: "x" requesters {stored_groups: "globex.dev"} resource: "acme/x" actions: "read"}}`,
+		`create_entitlement {entitlement {name: "x" requesters {stored_groups: "globex.absent"} resource: "acme/x" actions: "read"}}`,
 		`create_group {group: "acme2.dev"}`, `create_group {group: "globex.ops"}`, `create_group {group: "acme.ops" admins {subjects: "bob"}}`,
 		`delete_group {group: "globex.dev"}`, `delete_group {group: "staff"}`, `add_group_admin {group: "acme.dev" subject: "bob"}`,
 		`add_member {group: "globex.dev" subject: "bob" ttl {seconds: 60}}`, `remove_member {group: "globex.dev" subject: "globex-user"}`,

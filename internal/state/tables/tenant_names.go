@@ -1,6 +1,8 @@
 package tables
 
 import (
+	"cmp"
+
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
@@ -37,14 +39,37 @@ func (w PolicyWriter) CountTenantName(caller *wire.Caller, verb *access.Verb, na
 	return nil
 }
 
-// CanGrantToGroup is false for the group of a tenant to which caller has no relation.
-// A grant to that group would let the auditors of the grant's resource list its members.
-func (t GroupTable) CanGrantToGroup(caller *wire.Caller, group *pb.Group) bool {
+// authorizeReference refuses a write whose field names the group of a tenant to which caller has no relation, whether or not it exists.
+// A grant, a condition or an entitlement with that group would let the caller's own auditors and checkers find its members.
+func (t GroupTable) authorizeReference(caller *wire.Caller, field string, group *pb.Group, name string) *apierror.Error {
 	policy := t.view.Summary.Access
-	if !group.BelongsToTenant && !policy.TenantNames.Contains(group.Name) ||
-		policy.IsAuthorizedForName(caller, access.ReadTenantNames, group.Name) || t.IsListedAdministrator(caller, group) {
-		return true
+	if !group.BelongsToTenant && !policy.TenantNames.Contains(name) ||
+		policy.IsAuthorizedForName(caller, access.ReadTenantNames, name) || t.IsListedAdministrator(caller, group) {
+		return nil
 	}
-	_, isMember := t.FindPathAtFloor(caller.GetSubject(), group.Name)
-	return isMember
+	if _, isMember := t.FindPathAtFloor(caller.GetSubject(), name); isMember {
+		return nil
+	}
+	return apierror.NewForField(apierror.PermissionDenied, field,
+		"the name %s belongs to a tenant, and %s neither has its name prefix nor is in that group",
+		model.Quote(name), model.Quote(caller.GetSubject()))
+}
+
+// CheckGroupUse refuses a group that is not live, or to whose members caller may not give access.
+func (t GroupTable) CheckGroupUse(caller *wire.Caller, field, name string) *apierror.Error {
+	group, refusal := t.FindLiveGroup(field, name)
+	return cmp.Or(t.authorizeReference(caller, field, group, name), refusal)
+}
+
+// AuthorizeCondition is authorizeReference for the required groups of the condition with name, which can be empty or unknown.
+func (t GroupTable) AuthorizeCondition(caller *wire.Caller, field, name string) (refusal *apierror.Error) {
+	if name == "" {
+		return nil
+	}
+	if position, exists := t.view.Summary.searchCondition(name); exists {
+		for _, group := range t.view.Summary.conditions[position].RequiredGroups {
+			refusal = cmp.Or(refusal, t.authorizeReference(caller, field, t.GetGroup(group), group))
+		}
+	}
+	return refusal
 }

@@ -269,7 +269,7 @@ func checkStoredGroups(e *execution.Context, field string, principals, previous 
 		if e.HasRule(migration.UpdatesKeepDeletedGroups) && slices.Contains(previous.GetStoredGroups(), group) {
 			continue
 		}
-		if _, refusal := e.Groups.FindLiveGroup(field+".stored_groups", group); refusal != nil {
+		if refusal := e.Groups.CheckGroupUse(e.Caller, field+".stored_groups", group); refusal != nil {
 			return refusal
 		}
 	}

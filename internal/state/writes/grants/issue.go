@@ -98,19 +98,12 @@ func storeGrant(e *execution.Context, created entity.Grant) {
 // checkGrantee refuses a subject that is suspended or spells a group, a group that does not exist, and a grantee with too many shapes.
 func checkGrantee(e *execution.Context, request grantRequest, maxShapeCount int) *apierror.Error {
 	if group := request.GetGroup(); group != "" && group != model.EveryoneGroup {
-		found, refusal := e.Groups.FindLiveGroup(validation.GroupField, group)
-		if found.Name = group; !e.Groups.CanGrantToGroup(e.Caller, found) {
-			return apierror.NewForField(
-				apierror.PermissionDenied,
-				validation.GroupField,
-				"the name %s belongs to a tenant, and %s neither has its name prefix nor is in that group",
-				model.Quote(group),
-				model.Quote(e.Caller.GetSubject()),
-			)
-		}
-		if refusal != nil {
+		if refusal := e.Groups.CheckGroupUse(e.Caller, validation.GroupField, group); refusal != nil {
 			return refusal
 		}
+	}
+	if refusal := e.Groups.AuthorizeCondition(e.Caller, conditionField, request.GetCondition()); refusal != nil {
+		return refusal
 	}
 	if subject := request.GetSubject(); e.Summary.Access.IsSuspendedInAnyCase(subject) {
 		return apierror.NewForField(apierror.FailedPrecondition, "subject", "%s is suspended and cannot receive a grant", model.Quote(subject))
