@@ -112,6 +112,8 @@ From a base delay of 125 ms on, the pacer now follows the lowest delay of the la
 A filter of 100 ms reached only 36,800 in the last row. A filter and a queue without their bounds let an entry wait for 600 ms at a delay of 400 ms.
 With five replicas and the load on five cores, one run each loaded 20,300 grants/s before and 26,900 afterwards. **The median revoke beside that load rose from 435 to 645 ms.**
 
+**On the separate machines this gained nothing:** a second run completed 11,170 single writes/s. One replica there had three cores stolen and lagged, so it may have set the pace. The limit on those machines is not explained.
+
 ## Batches beyond the capacity
 
 A caller could queue 30,000 writes, which is over a second, so at three times the capacity most accepted batches were late. Each refused one was also validated and sent to the leader.
