@@ -36,7 +36,7 @@ var (
 	fieldsOutsideAPI = slices.Concat(internalFields, []string{"BreakGlass"})
 	// An audit event has these fields in its write, its caller or its log index. PathKeys follows from the audited memberships.
 	fieldsOutsideChanges = slices.Concat(internalFields,
-		[]string{"NotBeforeUnixNanos", "DelegationDepth", "Issuer", "Reason", "RevokedIndex", "PathKeys", "InheritedConditions"})
+		[]string{"NotBeforeUnixNanos", "DelegationDepth", "Issuer", "Reason", "RevokedIndex", "PathKeys", "InheritedConditions", "Owner"})
 )
 
 // grantHistory is a disk whose grants together set every field of wire.StoredGrant and of the requests that create a grant.
@@ -82,7 +82,7 @@ func newGrantHistory(t *testing.T) *grantHistory {
 	h.commitWrite("admin", `create_group {group: "sre"}`)
 	h.commitWrite("admin", `add_member {group: "sre" subject: "alice"`+validity)
 	root := h.commitWrite("admin", `grant {group: "sre" resource: "docs/*/drafts/**" actions: ["delete", "write"] action_sets: "viewer"
-		delegation_depth: 3 reason: "root" condition: "mfa" import_options {}`+validity).Grant
+		delegation_depth: 3 reason: "root" condition: "mfa" owner: "file" import_options {}`+validity).Grant
 	child := h.commitWrite("alice", `delegate {parent_grant_id: %q subject: "bob" resource: "docs/*/drafts/a" actions: "write"
 		action_sets: "viewer" delegation_depth: 1 reason: "delegation" condition: "mfa"`+validity, root.GrantId).Grant
 	revoked := h.commitWrite("bob", `delegate {parent_grant_id: %q subject: "carol" resource: "docs/a/drafts/a" actions: "read"
