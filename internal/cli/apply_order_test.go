@@ -63,7 +63,7 @@ func (f *applyFixture) applyAndObserve(content string) (allowedBits uint) {
 
 func TestLargeApplyAllowsOnlyWhatTheOldOrTheNewFileAllows(t *testing.T) {
 	f, random := newApplyFixture(t), rand.New(rand.NewPCG(1, 0))
-	for round := range 60 {
+	for round := range 100 {
 		content, _ := drawConfiguration(random)
 		// These grants keep the change from being atomic.
 		filler := "grants:\n"
@@ -71,7 +71,9 @@ func TestLargeApplyAllowsOnlyWhatTheOldOrTheNewFileAllows(t *testing.T) {
 			filler += fmt.Sprintf("  - {subject: other%d, resource: round%d, actions: read}\n", index, round)
 		}
 		before := f.listAllowedQueries()
-		during := f.applyAndObserve(strings.Replace(content, "grants:\n", filler, 1))
+		content = strings.Replace(content, "grants:\n", filler, 1)
+		during := f.applyAndObserve(content)
+		f.expectCommand(0, content, "apply - --prune --exit-code", "No changes")
 		if excess := during &^ (before | f.listAllowedQueries()); excess != 0 {
 			t.Fatalf("round %d allowed the checks %012b, which neither file allows:\n%s", round, excess, content)
 		}

@@ -146,13 +146,22 @@ func (f *follower) waitForBucket(ctx context.Context) error {
 	}, uploadInterval, maxUploadRetryDelay)
 }
 
-// adoptBucket continues the numbers of the generations. It downloads the last audit segment, so that the next one does not overlap it.
+// adoptBucket continues the numbers of the generations.
 func (f *follower) adoptBucket() error {
 	number, newest, err := f.uploader.readNewestManifest()
 	if err != nil || number == 0 {
 		return err
 	}
 	f.adopted, f.adoptedNumber = &newest.Backup, number
+	return nil
+}
+
+// continueBucket requires that first, the directory's first backup, has the adopted history.
+// Only then it downloads the last audit segment, so that the next one does not overlap it.
+func (f *follower) continueBucket(first Description) (err error) {
+	if f.adopted.HistoryID != first.HistoryID || f.adopted.ClusterID != first.ClusterID {
+		return fmt.Errorf("%s has another history, of cluster %q: %w", f.Upload, f.adopted.ClusterID, errForeignPrefix)
+	}
 	remote, directory := f.uploader.bucket.Join(auditarchive.DirectoryName), filepath.Join(f.Directory, auditarchive.DirectoryName)
 	entries, err := remote.ReadDir(".")
 	entries = slices.DeleteFunc(entries, func(entry fs.DirEntry) bool { return !auditarchive.IsSegmentName(entry.Name()) })
@@ -165,8 +174,8 @@ func (f *follower) adoptBucket() error {
 		return err
 	}
 	defer segment.Close()
-	if err := durable.CreateDirectory(directory); err != nil {
-		return err
+	if err = durable.WriteFile(filepath.Join(directory, name), segment); err == nil {
+		f.audit, err = auditarchive.OpenMirror(directory, f.Logger)
 	}
-	return durable.WriteFile(filepath.Join(directory, name), segment)
+	return err
 }

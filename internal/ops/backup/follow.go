@@ -279,8 +279,10 @@ func (f *follower) publishGeneration(ctx context.Context, next *generation, path
 			f.current.getLastPosition(),
 		)
 	}
-	if f.current == nil && f.adopted != nil && (f.adopted.HistoryID != next.Backup.HistoryID || f.adopted.ClusterID != next.Backup.ClusterID) {
-		return fmt.Errorf("%s has another history, of cluster %q: %w", f.Upload, f.adopted.ClusterID, errForeignPrefix)
+	if f.current == nil && f.adopted != nil {
+		if err := f.continueBucket(next.Backup); err != nil {
+			return err
+		}
 	}
 	numbers, err := listGenerations(os.DirFS(f.Directory))
 	if err != nil {
@@ -304,6 +306,12 @@ func (f *follower) deleteOldGenerations(context.Context) error {
 }
 
 func (f *follower) copyAuditSegments(ctx context.Context) error {
+	f.mutex.Lock()
+	awaitsBucketSegment := f.current == nil && f.adopted != nil
+	f.mutex.Unlock()
+	if awaitsBucketSegment {
+		return nil
+	}
 	for {
 		// The segments of a cluster that does not continue the directory would displace the copied ones.
 		if err := f.copyLog(ctx); err != nil {

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io/fs"
 	"net/http"
-	"os"
 	"strings"
 	"testing"
 	"time"
@@ -196,7 +195,8 @@ func checkOtherCluster(s *uploadScenario) {
 	other.options.Directory = s.TempDir()
 	other.sealAuditSegment("alice")
 	requireErrorText(s.T, other.follow(), "has another history", "pass a new prefix")
-	testutil.RequireNoError(s, os.RemoveAll(other.options.Directory))
+	_, err := OpenAuditCopy(other.options.Directory)
+	requireErrorText(s.T, err, "has no audit segment")
 	other.followOnce(other.options.Directory)
 	requireErrorText(s.T, other.follow(), "is from another directory")
 	testutil.RequireEqual(s, "audit segments in the bucket", s.countObjects("audit.archive/*"), segmentCount)

@@ -13,9 +13,11 @@ const (
 	phaseRenew
 	// phaseDefine creates action sets.
 	phaseDefine
-	// phaseRedefine puts conditions, and changes action sets and deny rules. It can add access through any grant.
+	// phaseRedefine puts conditions, and changes action sets. It can add access through any grant.
 	phaseRedefine
-	// phaseDeny creates deny rules.
+	// phaseRedeny changes deny rules, and creates those that name an action set, because a rule keeps every action that its sets have had.
+	phaseRedeny
+	// phaseDeny creates the other deny rules.
 	phaseDeny
 	phaseGrant
 	phaseAddMember
@@ -42,15 +44,15 @@ func (p *Plan) listSteps() []step {
 		undeny, lateUndeny = nil, undeny // A deny rule may be all that restricts a group which is about to be deleted.
 	}
 	access := p.combinePhases(append(
-		[]phase{phaseDefine, phaseRedefine, phaseDeny, phaseGrant, phaseAddMember, phaseRevoke, phaseRemoveMember}, undeny...)...)
+		[]phase{phaseDefine, phaseRedefine, phaseRedeny, phaseDeny, phaseGrant, phaseAddMember, phaseRevoke, phaseRemoveMember}, undeny...)...)
 	if len(access) > 1 {
 		// A new grant must reach no removed member, and a new member no revoked grant. A decision uses a single grant,
 		// so a grant can be created before its predecessor is revoked, unless a definition changes between them.
-		if len(p.writesByPhase[phaseRedefine]) == 0 {
+		if len(p.writesByPhase[phaseRedefine])+len(p.writesByPhase[phaseRedeny]) == 0 {
 			access = p.separatePhases(phaseDefine, phaseDeny, phaseRemoveMember, phaseGrant, phaseRevoke, phaseAddMember)
 		} else {
 			access = slices.Concat(p.separatePhases(phaseDefine, phaseDeny, phaseRemoveMember, phaseRevoke),
-				p.combinePhases(phaseRedefine), p.separatePhases(phaseGrant, phaseAddMember))
+				p.combinePhases(phaseRedefine, phaseRedeny), p.separatePhases(phaseGrant, phaseAddMember))
 		}
 		access = append(access, p.separatePhases(undeny...)...)
 	}

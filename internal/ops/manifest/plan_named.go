@@ -31,12 +31,6 @@ func (p *planner) planNamedItem(item Item, records []Record) {
 		}
 		change = p.addChange(Update, item, differences)
 	}
-	selectPhase := func(creation phase) phase {
-		if present != nil {
-			return phaseRedefine
-		}
-		return creation
-	}
 	switch spec := proto.Clone(item.Spec).(type) {
 	case *pb.Group:
 		group, _ := present.(*pb.Group)
@@ -46,13 +40,21 @@ func (p *planner) planNamedItem(item Item, records []Record) {
 			p.errors.addError(item.Line, "%s was deleted, and the name of an action set is never used again; choose another name", change.Key)
 		}
 		request := &pb.ActionSetRequest{Name: spec.Name, Actions: spec.Actions}
-		p.addWrite(selectPhase(phaseDefine), change, &pb.Write{Operation: &pb.Write_PutActionSet{PutActionSet: request}})
+		target := phaseDefine
+		if present != nil {
+			target = phaseRedefine
+		}
+		p.addWrite(target, change, &pb.Write{Operation: &pb.Write_PutActionSet{PutActionSet: request}})
 	case *pb.Condition:
 		request := &pb.PutConditionRequest{Name: spec.Name, Expression: spec.Expression, RequiredGroups: spec.RequiredGroups}
 		// Putting a deleted condition again restores the grants that name it.
 		p.addWrite(phaseRedefine, change, &pb.Write{Operation: &pb.Write_PutCondition{PutCondition: request}})
 	case *pb.PutDenyRuleRequest:
-		p.addWrite(selectPhase(phaseDeny), change, &pb.Write{Operation: &pb.Write_PutDenyRule{PutDenyRule: spec}})
+		target := phaseDeny
+		if present != nil || len(spec.ActionSets) > 0 {
+			target = phaseRedeny
+		}
+		p.addWrite(target, change, &pb.Write{Operation: &pb.Write_PutDenyRule{PutDenyRule: spec}})
 	case *pb.Entitlement:
 		entitlement, _ := present.(*pb.Entitlement)
 		p.planEntitlement(change, spec, entitlement)

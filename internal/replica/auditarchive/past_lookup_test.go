@@ -381,11 +381,7 @@ func TestPastLookupsResumeFromALargeBaselineAfterADataLoss(t *testing.T) {
 		}
 		f.applyWrites("admin", writes...)
 	}
-	f.applyEntry(&wire.LogEntry{ColdStart: &wire.ColdStart{DataLoss: true}})
-	f.advanceTime(time.Second)
-	f.advanceTime(5 * time.Minute)
-	acceptance := f.applyWrites("admin", f.parseWrite(`accept_grants {revocations_repeated: true}`))[0]
-	testutil.RequireEqual(t, "error of the acceptance", acceptance.GetError().GetMessage(), "")
+	f.recoverFromDataLoss()
 	beforeBaseline := f.now.ToProto()
 	f.advanceTime(baselineDelay + time.Minute)
 	f.applyWrites("admin", f.parseWrite(`revoke_subject {subject: "user:7"}`))
@@ -396,4 +392,47 @@ func TestPastLookupsResumeFromALargeBaselineAfterADataLoss(t *testing.T) {
 	accesses, err := f.a.listAccesses("", "a/x", "read", at, 1000)
 	testutil.RequireEqual(t, "result count and error", fmt.Sprint(len(accesses), err), fmt.Sprint(grantCount-1, nil))
 	testutil.RequireEqual(t, "part count", len(f.a.getBaselines()[0].Parts), 3)
+}
+
+// recoverFromDataLoss makes a baseline due after baselineDelay.
+func (f *fixture) recoverFromDataLoss() {
+	f.applyEntry(&wire.LogEntry{ColdStart: &wire.ColdStart{DataLoss: true}})
+	f.advanceTime(time.Second)
+	f.advanceTime(5 * time.Minute)
+	acceptance := f.applyWrites("admin", f.parseWrite(`accept_grants {revocations_repeated: true}`))[0]
+	testutil.RequireEqual(f, "error of the acceptance", acceptance.GetError().GetMessage(), "")
+}
+
+func TestBaselineKeepsWhenEachActionJoinedItsSet(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	runWrite := func(caller, format string, arguments ...any) *pb.WriteResult {
+		result := f.applyWrites(caller, f.parseWrite(fmt.Sprintf(format, arguments...)))[0]
+		testutil.RequireEqual(t, "error of "+format, result.GetError().GetMessage(), "")
+		return result
+	}
+	putSet := func(name, actions string) {
+		runWrite("admin", `put_action_set {name: %q actions: [%s]}`, name, actions)
+	}
+	const both, access = `"list", "read"`, `resource: "a/x" action_sets: ["first", "second"]`
+	putSet("first", both)
+	putSet("second", both)
+	parent := runWrite("admin", `grant {subject: "holder" %s ttl {seconds: 86400} delegation_depth: 1}`, access).Grant
+	runWrite("holder", `delegate {parent_grant_id: %q subject: "bot" %s ttl {seconds: 80000}}`, parent.GrantId, access)
+	putSet("second", `"list"`)
+	putSet("second", both)
+	f.recoverFromDataLoss()
+	f.advanceTime(baselineDelay + time.Minute)
+	// The second set regained "read" after the delegation, so only the first one gives it to the delegate.
+	for _, step := range []struct {
+		actions       string
+		expectedCount int
+	}{{both, 1}, {`"list"`, 0}} {
+		putSet("first", step.actions)
+		at := f.now.ToProto()
+		f.advanceTime(time.Minute)
+		accesses, err := f.a.listAccesses("", "a/x", "read", at, 10)
+		testutil.RequireNoError(t, err)
+		testutil.RequireEqual(t, "accesses besides the holder's", len(accesses)-1, step.expectedCount)
+	}
 }

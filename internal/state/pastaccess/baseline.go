@@ -60,10 +60,7 @@ func WalkBaseline(view *tables.Snapshot, visit func(*pb.AuditCall) error) error 
 
 func listPolicyEvents(view *tables.Snapshot) (events []*pb.AuditEvent) {
 	view.ActionSets.ScanSets("", func(set model.ActionSet, _ *wire.StoredActionSet) bool {
-		events = append(
-			events,
-			&pb.AuditEvent{Change: &pb.Change{Kind: pb.Change_ACTION_SET_CHANGED, ActionSets: []string{set.Name}, Actions: set.Actions}},
-		)
+		events = append(events, listSetEvents(set)...)
 		return true
 	})
 	for _, c := range view.Summary.ListConditions() {
@@ -89,6 +86,22 @@ func listPolicyEvents(view *tables.Snapshot) (events []*pb.AuditEvent) {
 	}
 	for source := range view.Summary.WalkEntitlements() {
 		events = append(events, &pb.AuditEvent{Change: entity.NewEntitlementChange(pb.Change_ENTITLEMENT_CREATED, source.Entitlement)})
+	}
+	return events
+}
+
+// listSetEvents adds the actions of set in their original order, which decides the delegations that they reach.
+// The write's expected_changed_index carries the sequence of each addition.
+func listSetEvents(set model.ActionSet) (events []*pb.AuditEvent) {
+	for _, sequence := range slices.Compact(slices.Sorted(slices.Values(append([]uint64{0}, set.AddedSequences...)))) {
+		change := &pb.Change{Kind: pb.Change_ACTION_SET_CHANGED, ActionSets: []string{set.Name}}
+		for position, action := range set.Actions {
+			if len(set.AddedSequences) == 0 || set.AddedSequences[position] <= sequence {
+				change.Actions = append(change.Actions, action)
+			}
+		}
+		write := &pb.Write{Operation: &pb.Write_PutActionSet{PutActionSet: &pb.ActionSetRequest{ExpectedChangedIndex: sequence}}}
+		events = append(events, &pb.AuditEvent{Change: change, Write: write})
 	}
 	return events
 }

@@ -122,13 +122,15 @@ func (s *State) deleteGroup(group string) {
 
 // putActionSet gives an added action a sequence that is at least that of every earlier ID, and below that of every later one.
 func (s *State) putActionSet(event auditlog.Event) {
+	addedSequence := event.Write.GetPutActionSet().GetExpectedChangedIndex() // Only a baseline's event has the index 0.
 	if event.Index > 0 {
 		s.lastSequence = max(s.lastSequence, event.Index<<model.PositionBits-1)
+		addedSequence = s.lastSequence
 	}
 	name := event.ActionSets[0]
 	previous, next := s.actionSets[name], model.ActionSet{Name: name, Actions: event.Actions, ChangedIndex: policyIndex}
 	for _, action := range next.Actions {
-		sequence := s.lastSequence
+		sequence := addedSequence
 		if position, wasIncluded := slices.BinarySearch(previous.Actions, action); wasIncluded {
 			sequence = previous.AddedSequences[position]
 		}

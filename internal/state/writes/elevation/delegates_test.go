@@ -59,3 +59,14 @@ func TestDelegatedAccessNeverOutlastsTheApprovedAccess(t *testing.T) {
 		}
 	}
 }
+
+func TestDelegationToAFormerDelegateCannotBeRenewed(t *testing.T) {
+	f, request := newDelegatedFixture(t)
+	child := f.RunWrite("alice", `delegate {parent_grant_id: %q subject: "bot:2" resource: "db" actions: "read" ttl {seconds: 60}}`,
+		request.GrantId).Grant
+	const renewFormat = `renew {grant_id: %q ttl {seconds: %d}}`
+	f.RunWrite("alice", renewFormat, child.GrantId, 120)
+	f.RunWrite("admin", `update_entitlement {entitlement {entitlement_id: %q name: "bots" requesters {stored_groups: "engineers"}
+		resource: "db" action_sets: "reader" max_ttl {seconds: 10800} delegates: "bot:1"}}`, request.EntitlementId)
+	f.ExpectRefusal("alice", apierror.DelegationWidens, renewFormat, child.GrantId, 180)
+}

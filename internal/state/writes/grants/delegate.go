@@ -64,7 +64,7 @@ func (o delegateOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
 	if refusal = cmp.Or(
 		checkParentActive(e, parent), e.ActionSets.CheckNames(validation.ActionSetsField, o.ActionSets), validation.CheckExpandedActions(actions),
 		o.checkActionNames(e, parent), e.Summary.CheckConditionName(conditionField, o.Condition),
-		o.checkScope(e, parent, actions[:min(len(actions), model.MaxActions)]), o.checkApprovedDelegate(e, parent),
+		o.checkScope(e, parent, actions[:min(len(actions), model.MaxActions)]), checkApprovedDelegate(e, parent, o.Subject, o.Group),
 		checkGrantee(e, o, tables.MaxDelegatedShapeCount), refusal,
 	); refusal != nil {
 		return refusal
@@ -91,16 +91,16 @@ func (o delegateOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
 }
 
 // checkApprovedDelegate lets access that came from a request pass only to the present delegates of its entitlement.
-func (o delegateOperation) checkApprovedDelegate(e *execution.Context, parent entity.Grant) *apierror.Error {
+func checkApprovedDelegate(e *execution.Context, parent entity.Grant, subject, group string) *apierror.Error {
 	if len(parent.RequestKey) == 0 || parent.DelegationDepth == 0 {
 		return nil
 	}
 	source, _ := e.Summary.FindEntitlement(entity.EntitlementIDKind.FormatID(entity.ParseOptionalID(parent.ParentKey)))
-	if o.Group == "" && model.MatchesNamePattern(source.GetDelegates(), o.Subject) {
+	if group == "" && model.MatchesNamePattern(source.GetDelegates(), subject) {
 		return nil
 	}
 	return newWideningError("subject", "%s is not among the delegates %s of entitlement %q",
-		entity.QuoteGrantee(entity.JoinGrantee(o.Subject, o.Group)), model.Quote(strings.Join(source.GetDelegates(), ", ")), source.GetName())
+		entity.QuoteGrantee(entity.JoinGrantee(subject, group)), model.Quote(strings.Join(source.GetDelegates(), ", ")), source.GetName())
 }
 
 // checkActionNames accepts an action that parent has other than through "*", even if an action set has the same name.

@@ -135,13 +135,21 @@ func (o renewOperation) checkLive(e *execution.Context, target entity.Grant) *ap
 }
 
 // checkEnd keeps ExpiresAt within the ends of the target's parent and memberships, and within an issuer's max_ttl.
+// It also refuses a delegate that its entitlement no longer names.
 func (o renewOperation) checkEnd(e *execution.Context, target entity.Grant, expiresAt model.Time) *apierror.Error {
 	if previous := target.GetValidity().ExpiresAt; expiresAt < previous {
 		return apierror.NewForField(apierror.FailedPrecondition, entity.GetEndField(o),
 			"the end %s is before the present end %s, and a renewal only extends", expiresAt, previous)
 	}
 	for _, id := range append(target.GetPath(), target.GetParentID()) {
-		if link, exists := e.Grants.FindRecord(id); exists && expiresAt > link.GetValidity().ExpiresAt {
+		link, exists := e.Grants.FindRecord(id)
+		if exists && id == target.GetParentID() {
+			subject, group := target.SplitGrantee()
+			if refusal := checkApprovedDelegate(e, link, subject, group); refusal != nil {
+				return refusal
+			}
+		}
+		if exists && expiresAt > link.GetValidity().ExpiresAt {
 			name := "the parent"
 			if link.MemberOf != "" {
 				name = "membership " + entity.MembershipIDKind.FormatID(id)
