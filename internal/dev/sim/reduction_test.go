@@ -353,7 +353,7 @@ func TestRepliesOfSixVotersRequireTheirMembership(t *testing.T) {
 		return false
 	}
 	s.requireWrite(s.machines[0], s.newPromotion())
-	if s.runFor(reductionTimeout); replyCount == 0 {
+	if s.runFor(2 * time.Second); replyCount == 0 {
 		t.Error("no voter of the six sent a reply")
 	}
 }

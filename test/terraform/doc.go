@@ -1,0 +1,2 @@
+// Package terraform tests the provider with OpenTofu on a real cluster.
+package terraform
