@@ -25,3 +25,4 @@ The checker no longer notices directly if two writes of different partitions ret
 One partition of 1M `global` grants and 2M checks, recorded from the tests' in-memory target, has 192 MiB. Passing it to `bench verify` 30 times gives
 30M writes and 60M checks. That peaked at **5.4 GiB** of anonymous memory, beside the mapped files, and took 552 s on four cores that other work shared.
 The copies share their log indexes, so a real run has a larger frontier, by 40 bytes per log entry. No real run of that size has been verified.
+The largest, from twelve generators, had 1M writes and 19M checks, and took 13 s on eight cores.

@@ -7,3 +7,82 @@ One machine of 32 cores cannot run twelve replicas of 8 cores and their callers,
 
 A packet costs far more on these machines than on a cloud VM, so a first cluster finds the highest rate and host count that the no-op server
 and grantd each sustain. A second runs the loss of the busiest site at that size.
+
+## The answer
+
+**No answer was wrong, and the cluster survived the loss of its busiest site without an operator. It met the other targets only at a tenth of the check rate and
+the write rate, and never the p99 of 5 ms, which the no-op server missed too.**
+
+| Target | Reached | What binds |
+|---|---|---|
+| 500,000 checks/s, 1M at peak | 50,000, and 100,000 at peak. Three times that failed 4%, and 0.1% at the no-op server. | The network. Each machine's tunnel used up to 0.93 cores and never more, while the replicas used about 2 of 8. |
+| Check p99 5 ms, or 1.5 times the no-op server's | 28 ms against 60 at the worst site. At the quietest site, 17 against 5. | The hosts' steal time, and the confirmation's second round trip |
+| 50,000 hosts | 6,000 within the limit on failed checks. 24,000 failed 0.24%. | The network. The machines also allow only 20,000 descriptors a process, which is enough for about 27,000 hosts with one subject, or 9,000 at the no-op server. |
+| 10,000 writes/s, revoke p99 500 ms | 1,000/s, with 447 ms. At 10,000/s it was 1.1 s, and 1.9% of the checks failed. | Replicas fell behind and lost their leases. I did not establish why. |
+| At most 0.1% failed with the busiest site lost | 0.11% with 6,000 hosts, and 0.46% with 18,000 | Late answers on machines with steal or a late generator, and the connections after the site's return |
+| No revoke over 3 s with that loss | 1.4 s, apart from those in flight in the lost site | |
+| Racing checks wait 115 ms | p99 116 to 145 ms at 1,000 writes/s. At 10,000/s, 13% took over 200 ms. | They wait for the slowest of twelve replicas. |
+| The first check after an acknowledgement is local | Its p50 and p99 were those of other checks. | |
+
+## Method
+
+Twelve replicas and twelve generators each had a Firecracker VM with 8 cores and 32 GiB. The round trips were 85, 170 and 230 ms, and 2 to 3 ms within a site. The cluster was set up as
+[docs/deployment.md](../../docs/deployment.md) says, with `may-freeze`, two confirmers, and chrony following one server. A no-op server ran on each replica's machine.
+Traffic passed through a user-space tunnel on the machines' own cores, and the hosts stole between none and five of a machine's eight cores, changing within seconds.
+**Each row is one run, so differences of a factor of two can be noise.** Both clusters together took 161 core-hours.
+
+Each generator ran `grantd bench --workload global --site S --part N --parts 4`. `bench merge` combined the results, and `bench verify` checked the histories of
+each run below together: 42M checks without a violation. The hosts of the no-op server had no discovery. The build was that of commit b5d84d37.
+
+## Rates and hosts
+
+Each run lasted 24 s over 60,000 grants. Checks double for the middle half, and writes are 2.5 times as frequent for 2 s. Latencies are milliseconds.
+
+| Server | Hosts | Checks/s before the peak | Writes/s | p50 at a | p99 at a, b, c | Failed checks | Revoke p99 |
+|---|---|---|---|---|---|---|---|
+| No-op | 6,000 | 12,500 | | 1.5 | 24, 4.0, 11 | 0 | |
+| grantd | 6,000 | 12,500 | 1,000 | 4.3 | 31, 14, 20 | 0.0015% | 467 |
+| No-op | 6,000 | 50,000 | | 2.4 | 60, 5.1, 44 | 1 of 1.8M | |
+| **grantd** | 6,000 | 50,000 | 1,000 | 6.6 | 27, 17, 28 | 5 of 1.8M | 447 |
+| No-op | 6,000 | 150,000 | | 4.7 | 77, 7.9, 16 | 0.10% | |
+| grantd | 6,000 | 150,000 | 1,000 | 12 | failed, 27, 33 | 4.0% | 975 |
+| grantd | 24,000 | 50,000 | 1,000 | 9.0 | 118, 73, 39 | 0.24% | 705 |
+| grantd | 6,000 | 50,000 | 10,000 | 9.0 | 64, 143, failed | 1.9% | 1,147 |
+
+In the second and fourth rows, every failed check had raced a write. In the fourth, a replica of the busiest site used 1.3 to 1.5 cores at the peak.
+
+At 10,000 writes/s, 99% of the writes succeeded, but a grant's p50 was 0.8 s and its p99 7 s or more. About every 7 s revokes stalled for 0.9 s. The leader and c1 logged `LAGGING`, and
+site c confirmed only 65% of its checks. One replica of that site had three cores stolen throughout, but c1 had almost none, so steal may not be the whole cause.
+
+## The loss of the busiest site
+
+At a third of the run, site a's servers were stopped with `SIGSTOP`. Within 1.5 s the site was cut off, generators included, and its replicas' processes were killed with their witnesses.
+They restarted at half of the run, and the traffic returned at two thirds. The load was 50,000 checks/s, 100,000 during the loss, and 2,000 writes/s. The leader was in site b.
+
+| Server | Seconds | Hosts, and new ones | Stored grants | p99 at a, b, c | Failed checks | Failed while the traffic was moved | Longest revoke at b and c | Ready after the restart |
+|---|---|---|---|---|---|---|---|---|
+| No-op | 60 | 6,000; 2,000 in 2.5 s | | 52, 6.6, 13 | 0.008% | 0 | | |
+| grantd | 120 | 6,000; 2,000 in 5 s | Under 1M | 91, 26, 80 | 0.11% | 0.06% | 1.0 s | 9 to 11 s |
+| grantd | 240 | 18,000; 6,000 in 10 s | 28.6M | 172, 139, 103 | 0.46% | 0.38% | 1.4 s | 27 to 38 s |
+
+All but 17 failed checks were late answers. No write failed in sites b and c. In the second row, one generator of site a had three quarters of the failed checks.
+
+In the last row, the checks covered the run's own 500,000 grants. The others came from two earlier loads, which were stopped at a time limit and not read back. Those ran at 24,000 grants/s.
+A replica then had at most 5.4 GiB of resident memory. A voter's disk held 4.7 GiB of state, 0.5 GiB of log and 2.7 GiB of archives. Each surviving replica took 370 new connections
+a second during the surge, for about 0.6 cores. Site a had 63% of the failed checks. Its generators were up to a second late: one had five cores stolen, and all four collected garbage.
+
+**An open bug.** Within 8 s of the site's return, the connections of a surviving replica rose from 13,000 to 21,500, and they stayed there. Site a's replicas reached as many. Most of site b's failed checks fell in those 8 s.
+I infer that the hosts of site a, which could reach no replica, dialed every remote one. The [limit on standbys](../decisions/fleet.md) applies only while a client's own site works, and nothing closes the surplus afterwards.
+
+## What the first cluster found
+
+Its site a had up to 4.5 cores stolen from a replica. With 6,000 hosts and 50,000 checks/s, the no-op server had a p99 of 59 ms and failed 0.008%, and grantd, with 2,000 writes/s, 139 ms and 0.24%.
+
+| Symptom | Cause | Change |
+|---|---|---|
+| A replica admitted 4,700 streams of one subject | The check process reserved descriptors that it does not need | [fleet](../decisions/fleet.md) |
+| `epoll_ctl` took 14% of the check process | Lending a loop cost time for each of its sockets | The same |
+| Up to 12.5 connections per host | Probably the hedges of the first discovery | The same. The second cluster had 6.1 at most before a fault. |
+| A bulk load ran at 17,000 grants/s, and single grants of the same subject waited 8 s behind it | The leader's pacer narrowed its window with the slowest replica's jitter, and the generators had 144 batches in flight | The pacer was changed, and the generators now share 40 batches. |
+
+I first took 11,250 writes/s for the cluster's limit. It is the mean offered rate of a run with a peak.
