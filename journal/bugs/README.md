@@ -422,6 +422,7 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [A takeover ended thousands of one client's sessions](takeover-ends-many-sessions.md)
 - [Leaving one of two teams ends requested access](team-move-ends-requested-access.md)
 - [A candidate led one term twice, and an acknowledged revoke was lost](term-led-twice.md)
+- [Rolling freezes stopped six voters for 7 s (open)](thawed-voter-is-a-third-fault.md)
 - [Three or more memory images serve their old state (open)](three-images-serve-old-state.md)
 - [Three witnesses agree on a wrong time (partly fixed)](three-wrong-witnesses.md)
 - [`UseTokenFile` discarded its token while the file was rewritten](token-file-rewrite-fails-calls.md)
