@@ -158,6 +158,7 @@ The [glossary](../docs/glossary.md) defines the terms. An entry's figures, names
 |  | [polaris-0.3.0-and-0.4.0](measurements/polaris-0.3.0-and-0.4.0.md) | Is version 0.4.0 slower than 0.3.0? |
 |  | [clock-settings](measurements/clock-settings.md) | What does `may-freeze` cost against `continuous` at full size? |
 |  | [global-on-separate-machines](measurements/global-on-separate-machines.md) | Do the parts of `global` hold together on separate machines? |
+|  | [vm-workloads-on-a-quiet-machine](measurements/vm-workloads-on-a-quiet-machine.md) | What do the VM workloads measure at full size, between zones and through freezes? |
 |  | [vm-workloads](measurements/vm-workloads.md) | What do `polaris-vm` and `global` measure at a small scale? |
 |  | [confirmation-and-writes-short-runs](measurements/confirmation-and-writes-short-runs.md) | How far are `polaris-vm` and the write rate from their targets in short runs? |
 |  | [polaris-before-six-voters](measurements/polaris-before-six-voters.md) | Did the first changes after 0.4.0 slow `polaris`? |

@@ -11,7 +11,7 @@ The targets of version 0.5.0, and how far each is met. Figures are medians of th
 | The same through JSON | **Missed.** 4 of 599,878 failed in one short run on a busy machine. |
 | The same: p99 55 ms | Met on a quiet machine: 51.2 to 51.7 ms. An earlier commit had 53, 69 and 60 ms, at 1%, 25% and 17% steal. See [clock-settings](measurements/clock-settings.md). |
 | The same: 1.2 times the CPU of `polaris` | **Not shown.** 1.26 by the medians of the noisy runs, and 1.18 in their one quiet pair. The quiet runs took 101 µs, with no `continuous` run beside them. |
-| `polaris-vm` at 1.5 times the p99 and CPU of `polaris`, with revokes no slower | **Missed** at fde99609, through the SDK, with no failed check. p99: 2.02, 2.11 and 1.82 ms against 0.89, 0.86 and 0.82. CPU: 151, 157 and 150 µs against 97, 96 and 99. Revoke p99: 121 against 116 ms. |
+| `polaris-vm` at 1.5 times the p99 and CPU of `polaris`, with revokes no slower | **Missed** at c33380eb, through the SDK, with no failed check: [p99 1.60 ms, 142 µs and a revoke p99 of 120 ms](measurements/vm-workloads-on-a-quiet-machine.md). That is 1.9 and 1.47 times the 0.84 ms and 96.5 µs of `polaris` at 7b3e5770 in separate runs, whose revoke p99 was 116 ms. |
 | The same through the other interfaces | **Not shown.** Short runs on a busy machine gave gRPC a p99 of 2.2 to 2.4 ms, and no failed JSON check at 5,000 checks/s. See [confirmation-cost](decisions/confirmation-cost.md). |
 | Memory of `polaris` | Peak RSS had risen from 1,059 to 1,275 MiB, because the store's cache followed the raised `GOMAXPROCS`. With the fix, single runs had 990 to 1,032 MiB. |
 | 3 ms with 1 ms between zones | **Missed:** 3.68 ms, in 60 s runs at 300,000 grants |
