@@ -17,6 +17,7 @@ The targets of version 0.5.0, and how far each is met. Figures are medians of th
 | 3 ms with 1 ms between zones | **Missed:** 3.68 ms, in 60 s runs at 300,000 grants |
 | A freeze fails at most 0.01% | **Missed.** Rolling freezes at 300,000 grants failed 0.013% in one run. Two runs had an outage of 7 s, when two voters froze while a [third was rejoining](bugs/thawed-voter-is-a-third-fault.md). |
 | A site's loss and a reboot | Only at small scale: no revoke over 737 ms. At round trips of 150 to 300 ms, writes stalled for 3.3 s on a saturated machine. |
+| `global --scale 0.1` on one machine | **Missed:** [3.1% of checks were late](measurements/vm-workloads-on-a-quiet-machine.md), p50 was 23 ms and the revoke p99 1.8 s. The 32 cores were probably saturated; no profile was taken. |
 | `global` | **Missed.** On [twelve separate machines](measurements/global-on-separate-machines.md), with no wrong answer in 42M checks: p99 28 ms at 50,000 checks/s, 1,000 writes/s and 6,000 hosts, where the no-op server had 60 ms. With a site lost, 91 ms and 0.11% failed, against 52 ms and 0.008%. At 10,000 writes/s replicas lose their leases for an unknown cause, and 1.9% fail. The machines' descriptor limit excluded 50,000 hosts. |
 | 35 µs per write; 30,000 writes/s on two cores | **Missed:** 45 to 54 µs, and 75 to 115 during a purge; at most 17,700 writes/s. An overloaded relay still adds load. |
 | A bulk load of 100,000 grants/s | **Missed:** 26,900/s at round trips of 85 to 230 ms, on five shared cores |

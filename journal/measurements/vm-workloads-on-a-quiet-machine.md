@@ -70,3 +70,30 @@ No run had a failed check, a failed write or a violation.
 The check p99 fell from 4.03 to 1.60 ms, and the ranges of p50, p99, p99.9 and RSS do not overlap. CPU per check and load time are within the earlier
 commit's range. Checks that race a write had a p99 of 40-41 ms on both. Steal was higher in every run of 7b3e5770, which may account for a part of its tail.
 The closest pair in steal, 0.63% and 0.49%, had a p99 of 3.55 and 1.62 ms.
+
+## `global --scale 0.1`, without faults and with the loss of the busiest site
+
+Commit 43e7f8cb: 3M grants, 50,000 checks/s and 100,000 at peak, 8.2M checks per run. The runs lasted 108 s, less than the 240 s that a decision needs.
+Twelve replicas of 8 cores do not fit in 32, so nothing was pinned: the replicas, the delay proxy and the generator shared all cores.
+
+    grantd bench --workload global --scale 0.1 --duration 108s --write-cost-duration 0s --json [--faults lose-site]
+
+No run had a violation. **Every run missed the targets.** More than 1% of the checks failed, so the p99 of each whole run is infinite.
+
+| Fault | Run | Failed checks | Failed writes | p50 | p99 before the peak | Longest outage | Revoke p99 | Slowest revoke | Load, s | Steal | Generator's lateness, p99 |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| None | 1 | 778,894 (9.5%) | 499 | 31.2 | 89 | 2,033 | 2,195 | 2,490 | 105 | 2.0% | 22.8 |
+| | 2 | 251,480 (3.1%) | 0 | 21.5 | 61 | 1,268 | 1,786 | 2,064 | 92 | 0.05% | 4.7 |
+| | 3 | 211,838 (2.6%) | 0 | 22.8 | 51 | 1,303 | 1,655 | 2,195 | 92 | 0.05% | 4.6 |
+| Site a lost | 1 | 205,163 (2.5%) | 12 | 27.1 | 72 | 231 | 1,671 | 2,163 | 95 | 0.08% | 24.3 |
+| | 2 | 216,374 (2.6%) | 0 | 24.1 | 63 | 10 | 2,327 | 2,523 | 90 | 0.03% | 21.5 |
+| | 3 | 1,997,428 (24.4%) | 49 | 100.4 | failed | 2,313 | 2,884 | 3,736 | 97 | 4.9% | 200.7 |
+
+- CPU per check was 204-207 µs, and peak RSS 1,469-1,522 MiB.
+- All failed checks were `LATE`, except 782 in the last run, of which 728 were `UNREACHABLE`.
+- Without faults, 1 to 480 checks failed before the peak, and the 9 s of the write peak had 45-81% of all failures.
+- Site a had no power from second 36 to second 55. All its replicas decided checks again 30, 32 and 45 s after power returned.
+
+The machine was probably saturated. The replicas alone need about 20 cores at peak, the machine averaged 25 busy cores over each run including the bulk load,
+and the generator's lateness at p99 was near or above the target of 5 ms. These runs therefore do not separate the servers' latency from the wait for a core.
+They do not show the 5 ms on one machine, and the p99 was 51 ms or more before the peak too. No profile and no run of the no-op server was taken.

@@ -18,6 +18,9 @@ var catchUpImagePattern = regexp.MustCompile(`received a transfer.*catch-up.*ima
 
 // overflowLog makes the log drop the entries that an isolated replica needs, and returns the last write.
 func (s *scenario) overflowLog() *pb.Write {
+	// The voters pin the log for 5 s after a replica's last message, and a fast machine finishes the writes within that time.
+	const pinTimeout = 5 * time.Second
+	time.Sleep(pinTimeout + time.Second)
 	// Retries fill the log but not the state. These exceed the 64 MiB that a replica retains and the 8 MiB between flushes.
 	const retryCount, resourceLength = 22, 1900
 	writes := newBatch(batchSize, func() *pb.Write {
