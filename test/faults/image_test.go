@@ -21,8 +21,8 @@ func (s *scenario) overflowLog() *pb.Write {
 	// The voters pin the log for 5 s after a replica's last message, and a fast machine finishes the writes within that time.
 	const pinTimeout = 5 * time.Second
 	time.Sleep(pinTimeout + time.Second)
-	// Retries fill the log but not the state. These exceed the 64 MiB that a replica retains and the 8 MiB between flushes.
-	const retryCount, resourceLength = 22, 1900
+	// Retries fill the log but not the state. These exceed the 64 MiB that a replica retains and the 16 MiB between flushes.
+	const retryCount, resourceLength = 28, 1900
 	writes := newBatch(batchSize, func() *pb.Write {
 		write := newGrant(newSubject(), time.Hour)
 		write.GetGrant().Resource = strings.Repeat("x", resourceLength)
