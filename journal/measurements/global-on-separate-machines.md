@@ -86,3 +86,9 @@ Its site a had up to 4.5 cores stolen from a replica. With 6,000 hosts and 50,00
 | A bulk load ran at 17,000 grants/s, and single grants of the same subject waited 8 s behind it | The leader's pacer narrowed its window with the slowest replica's jitter, and the generators had 144 batches in flight | The pacer was changed, and the generators now share 40 batches. |
 
 I first took 11,250 writes/s for the cluster's limit. It is the mean offered rate of a run with a peak.
+
+## The second question
+
+Why do replicas lose their leases at 10,000 writes/s? The logs of the runs above show that both voters of site c lost the leader for a round trip or more every 10 to 25 s, at any load.
+That is the period at which BBR, the default congestion control of these machines, limits a connection to four packets. The delay proxy ends TCP on loopback, and this kernel has no `netem`,
+so only separate machines show how TCP behaves at these distances. The same cluster compares BBR, CUBIC and Reno, and the pacer with and without its jitter filter.

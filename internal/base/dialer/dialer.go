@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -28,6 +29,8 @@ const (
 type Dialer struct {
 	// LookupHost, if set, replaces the system's resolver.
 	LookupHost func(ctx context.Context, host string) ([]string, error)
+	// Control, if set, is that of net.Dialer.
+	Control func(network, address string, socket syscall.RawConn) error
 
 	lookups         singleflight.Group
 	addressesByHost sync.Map
@@ -37,11 +40,11 @@ type Dialer struct {
 func (d *Dialer) DialContext(ctx context.Context, address string) (net.Conn, error) {
 	host, port, err := net.SplitHostPort(address)
 	if _, parseError := netip.ParseAddr(host); err != nil || host == "" || parseError == nil {
-		return new(net.Dialer).DialContext(ctx, "tcp", address)
+		return (&net.Dialer{Control: d.Control}).DialContext(ctx, "tcp", address)
 	}
 	hostAddresses, err := d.resolveHost(ctx, host)
 	for index, hostAddress := range hostAddresses {
-		var attempt net.Dialer
+		attempt := net.Dialer{Control: d.Control}
 		if index < len(hostAddresses)-1 {
 			attempt.Timeout = addressTimeout
 		}

@@ -121,12 +121,12 @@ func New(options Options) (*Transport, error) {
 	if err != nil {
 		return nil, err
 	}
-	listener, err := net.Listen("tcp", options.ListenAddress)
+	listener, err := (&net.ListenConfig{Control: replaceBBR}).Listen(context.Background(), "tcp", options.ListenAddress)
 	if err != nil {
 		return nil, fmt.Errorf("listen for peers: %w", err)
 	}
 	t := &Transport{
-		options: options, certificate: certificate, listener: listener,
+		options: options, certificate: certificate, listener: listener, dialer: dialer.Dialer{Control: replaceBBR},
 		closing: make(chan struct{}), unknownLog: rate.Sometimes{Interval: logInterval},
 		remotes: map[string]*remote{}, connections: map[*connection]struct{}{}, inbound: map[inboundKey]*connection{},
 	}
