@@ -627,6 +627,8 @@ func (x *ListSuspendedSubjectsRequest) GetPageToken() string {
 type ListSuspendedSubjectsResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Subjects []string               `protobuf:"bytes,1,rep,name=subjects,proto3" json:"subjects,omitempty"`
+	// Those of subjects whose suspension also applies to spellings that differ in the case of ASCII letters.
+	AnyCaseSubjects []string `protobuf:"bytes,4,rep,name=any_case_subjects,json=anyCaseSubjects,proto3" json:"any_case_subjects,omitempty"`
 	// Empty on the last page.
 	NextPageToken string `protobuf:"bytes,3,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -666,6 +668,13 @@ func (*ListSuspendedSubjectsResponse) Descriptor() ([]byte, []int) {
 func (x *ListSuspendedSubjectsResponse) GetSubjects() []string {
 	if x != nil {
 		return x.Subjects
+	}
+	return nil
+}
+
+func (x *ListSuspendedSubjectsResponse) GetAnyCaseSubjects() []string {
+	if x != nil {
+		return x.AnyCaseSubjects
 	}
 	return nil
 }
@@ -728,9 +737,10 @@ const file_grantd_v1_query_proto_rawDesc = "" +
 	"\x1cListSuspendedSubjectsRequest\x12\x1b\n" +
 	"\tpage_size\x18\x02 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x03 \x01(\tR\tpageToken\"c\n" +
+	"page_token\x18\x03 \x01(\tR\tpageToken\"\x8f\x01\n" +
 	"\x1dListSuspendedSubjectsResponse\x12\x1a\n" +
-	"\bsubjects\x18\x01 \x03(\tR\bsubjects\x12&\n" +
+	"\bsubjects\x18\x01 \x03(\tR\bsubjects\x12*\n" +
+	"\x11any_case_subjects\x18\x04 \x03(\tR\x0fanyCaseSubjects\x12&\n" +
 	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageTokenB%Z#polaris.example/grantd/api/grantdv1b\x06proto3"
 
 var (

@@ -208,6 +208,17 @@ func TestApplyRenewsAtHalfOfTheTTLAndOmitsWhatHasEnded(t *testing.T) {
 	f.runCommands("check user:alice read services/payments/test")
 }
 
+func TestApplyOmitsAnotherSpellingOnlyIfItsSuspensionIgnoresCase(t *testing.T) {
+	f := newApplyFixture(t)
+	const content = "owner: x\ndefault_ttl: 1d\ngrants:\n  - {subject: user:bob, actions: read, resource: a}\n"
+	f.applyFile(content, "")
+	f.expectCommand(1, "", "suspend-subject user:Bob")
+	f.expectCommand(1, "", "suspend-subject user:Eve@example.com")
+	f.applyFile(content+"  - {subject: user:eve@example.com, actions: read, resource: a}", "", "No changes",
+		"subject=user:eve@example.com resource=a is omitted, because its subject is suspended")
+	f.runCommands("check user:bob read a")
+}
+
 func TestExpiredDenyRuleDoesNotDeleteALaterOneOfItsName(t *testing.T) {
 	f := newApplyFixture(t)
 	content := f.editExample("ttl: 3d", "expires_at: "+time.Now().Add(time.Hour).UTC().Format(time.RFC3339))

@@ -20,6 +20,8 @@ const (
 	// MaxContextElements bounds each object and each list.
 	MaxContextElements = 128
 	MaxContextDepth    = 8
+	// MaxContextNumber bounds the magnitude of a number. Beyond it, different integers round to the same float64.
+	MaxContextNumber = 1<<53 - 1
 )
 
 // The tags of google.protobuf.Struct, its map entries, ListValue and Value.
@@ -59,8 +61,8 @@ func NewContext(fields *structpb.Struct) (Context, *apierror.Error) {
 	result, isValid := AliasContext(encoded)
 	if !isValid {
 		return Context{}, apierror.NewForField(apierror.LimitExceeded, contextField,
-			"must be JSON with finite numbers, at most %d levels, and at most %d elements in each object or list",
-			MaxContextDepth, MaxContextElements)
+			"must be JSON with at most %d levels, at most %d elements in each object or list, and numbers of a magnitude up to %d; "+
+				"send a larger number as a string", MaxContextDepth, MaxContextElements, int64(MaxContextNumber))
 	}
 	return result, nil
 }
@@ -197,7 +199,7 @@ func isPlainValue(value []byte, depth int) bool {
 	case tagNullValue, tagBoolValue:
 		return len(value) == 2 && value[1] <= 1
 	case tagNumberValue:
-		return len(value) == 1+protowire.SizeFixed64() && math.Abs(decodeNumber(value)) <= math.MaxFloat64
+		return len(value) == 1+protowire.SizeFixed64() && math.Abs(decodeNumber(value)) <= MaxContextNumber
 	case tagStringValue:
 		text, isFound := cutField(&value, tag)
 		return isFound && len(value) == 0 && utf8.Valid(text)

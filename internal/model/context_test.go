@@ -40,6 +40,7 @@ func TestContextIsRefusedBeyondItsLimits(t *testing.T) {
 	for text, expectedValidity := range map[string]bool{
 		nest(MaxContextDepth): true, nest(MaxContextDepth + 1): false, repeat(MaxContextElements): true, repeat(MaxContextElements + 1): false,
 		`{"a": "` + strings.Repeat("x", MaxContextBytes) + `"}`: false, `[1]`: false, `{"a": 1, "a": 2}`: false,
+		`{"a": 9007199254740991}`: true, `{"a": 9007199254740992}`: false, `{"a": [{"b": -1234567890123456789}]}`: false,
 	} {
 		if _, failure := ParseContext([]byte(text)); (failure == nil) != expectedValidity {
 			t.Errorf("the refusal of %.60s is %v, expected validity %t", text, failure, expectedValidity)

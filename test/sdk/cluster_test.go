@@ -107,14 +107,14 @@ func (f *fixture) testDenialsAndRefusals(t *testing.T) {
 // requirePolicyEnforcement uses name for a condition, a deny rule and a resource.
 func requirePolicyEnforcement(t *testing.T, sdk sdkClient, name string) {
 	type object = map[string]any
-	const expression = `context.mfa && context.device.score >= 3 && "ops" in context.tags`
+	const expression = `context.mfa && context.device.score >= 3 && "ops" in context.tags && context.device.owner == null`
 	sdk.requireResult(t, "put_condition", object{"name": name, "expression": expression}, nil)
 	grant := newGrantRequest(t, name)
 	grant.Condition = name
 	sdk.requireResult(t, "grant", grant, nil)
 	check := object{"subject": t.Name(), "action": "read", "resource": name}
 	sdk.requireError(t, "require_access", check, "Denied", "CONTEXT_MISSING")
-	device := object{"score": 2.5}
+	device := object{"score": 2.5, "owner": nil}
 	check["context"] = object{"mfa": true, "device": device, "tags": []string{"ops"}}
 	sdk.requireError(t, "require_access", check, "Denied", "CONDITION_FAILED")
 	device["score"] = 3

@@ -53,7 +53,8 @@ var languages = []language{
 			mv source/sdk/typescript/{node_modules,package*.json,test/*.ts} .
 			npm pkg set name=service
 			npm install --offline --ignore-scripts --no-audit --no-fund ./grantd-*.tgz
-			npx tsc --strict --skipLibCheck --target es2022 --module nodenext service.ts benchmark.ts`,
+			npx tsc --strict --skipLibCheck --target es2022 --module nodenext service.ts benchmark.ts client.test.ts`,
+		unitTestScript: "node client.test.js",
 		serviceCommand: []string{"node", "service.js"}, benchmarkCommand: []string{"node", "benchmark.js"},
 	},
 	{

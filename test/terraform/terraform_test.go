@@ -26,6 +26,8 @@ type workspace struct {
 	*testing.T
 	directory, example string
 	cluster            *devcluster.Cluster
+	// environment has further variables for tofu.
+	environment []string
 }
 
 func newWorkspace(t *testing.T) *workspace {
@@ -49,7 +51,7 @@ func newWorkspace(t *testing.T) *workspace {
 	}
 	example, err := os.ReadFile("../../docs/examples/payments.tf")
 	testutil.RequireNoError(t, err)
-	w := &workspace{t, t.TempDir(), string(example), harness.StartCluster(t, devcluster.Options{RoundTrips: harness.ShortRoundTrips})}
+	w := &workspace{t, t.TempDir(), string(example), harness.StartCluster(t, devcluster.Options{RoundTrips: harness.ShortRoundTrips}), nil}
 	w.writeConfiguration()
 	w.runTofu(0, "init -plugin-dir "+pluginDirectory)
 	return w
@@ -66,7 +68,7 @@ func (w *workspace) runTofu(exitCode int, commandLine string, fragments ...strin
 	command := exec.CommandContext(w.Context(), "tofu", strings.Fields(commandLine)...)
 	command.Dir = w.directory
 	command.Env = append(
-		os.Environ(),
+		append(os.Environ(), w.environment...),
 		"GRANTD_DIRECTORY="+w.cluster.Directory,
 		"TF_CLI_ARGS=-no-color",
 		"TF_INPUT=0",
@@ -135,6 +137,24 @@ func TestOpenTofuAppliesChangesImportsAndDestroys(t *testing.T) {
 	w.applyConfiguration("0 added, 8 changed, 0 destroyed", "The update replaces")
 	w.expectCheck("user:alice deploy services/payments/test", "NO_GRANT")
 	w.expectCheck("user:alice release services/payments/prod", "ALLOWED")
+
+	t.Log("an invalid update ends nothing")
+	validExample, err := os.ReadFile(filepath.Join(w.directory, "main.tf"))
+	testutil.RequireNoError(t, err)
+	w.example = string(validExample)
+	w.writeConfiguration(`"db/payments/**"`, `"db/pay*"`, `actions            = ["admin"]`, `action_sets = ["missing"]`)
+	w.runTofu(exitError, "apply -auto-approve", "Cannot update grantd_role", "Cannot update grantd_entitlement")
+	w.writeConfiguration()
+	w.runTofu(exitUnchanged, "plan -detailed-exitcode")
+
+	t.Log("a caller with partial lists takes nothing for deleted")
+	certificate := filepath.Join(w.directory, "tenant")
+	w.runGrantd("certificate issue --subject svc:tenant --output " + certificate)
+	w.runGrantd("role add svc:tenant auditor --scope other/**")
+	w.environment = []string{"GRANTD_CERT_FILE=" + certificate + ".crt", "GRANTD_KEY_FILE=" + certificate + ".key"}
+	w.runTofu(exitError, "destroy -auto-approve -target grantd_grant.services", `or "auditor" without scopes`)
+	w.environment = nil
+	w.runTofu(exitUnchanged, "plan -detailed-exitcode")
 
 	t.Log("detect and correct drift")
 	for _, commandLine := range []string{

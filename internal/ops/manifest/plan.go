@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -132,7 +131,7 @@ func (p *planner) omitItem(item Item) bool {
 	switch end := p.resolveValidity(item).end; {
 	case !end.IsZero() && !end.After(p.state.getTime()):
 		p.addWarning(item, "its end has passed")
-	case item.Kind.hasOwnerField() && p.state.suspendedSubjects[strings.ToLower(item.GetText("subject"))]:
+	case item.Kind.hasOwnerField() && p.state.isSuspended(item.GetText("subject")):
 		p.addWarning(item, "its subject is suspended")
 	default:
 		return false

@@ -2,9 +2,9 @@ package manifest
 
 import (
 	"context"
+	"fmt"
 	"iter"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -13,6 +13,7 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/client"
+	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/state/queries"
 )
 
@@ -37,18 +38,30 @@ type State struct {
 	deletedKeys map[string]bool
 	// formerMembersByGroup has the unexpired memberships of those deleted groups that are declared.
 	formerMembersByGroup map[string][]*pb.Membership
-	// suspendedSubjects is in lower case.
-	suspendedSubjects map[string]bool
+	suspendedSubjects    map[string]bool
+	// anyCaseSuspensions has, in lower case, the subjects whose suspension applies to all their spellings.
+	anyCaseSuspensions map[string]bool
 }
 
 func newState() *State {
 	return &State{
 		recordsByKey: map[string][]Record{}, ownersByKey: map[string]string{}, deletedKeys: map[string]bool{},
-		formerMembersByGroup: map[string][]*pb.Membership{}, suspendedSubjects: map[string]bool{},
+		formerMembersByGroup: map[string][]*pb.Membership{}, suspendedSubjects: map[string]bool{}, anyCaseSuspensions: map[string]bool{},
 	}
 }
 
 func (s *State) getTime() time.Time { return s.Caller.GetTimeFloor().AsTime() }
+
+func (s *State) isSuspended(subject string) bool {
+	return s.suspendedSubjects[subject] || s.anyCaseSuspensions[model.LowercaseASCII(subject)]
+}
+
+// canListEverything is false for a caller whose lists omit objects that exist.
+func (s *State) canListEverything() bool {
+	isScoped := func(binding *pb.RoleBinding) bool { return binding.Role == "auditor" }
+	roles := s.Caller.GetRoles()
+	return slices.Contains(roles, "admin") || slices.Contains(roles, "auditor") && !slices.ContainsFunc(s.Caller.GetScopedRoles(), isScoped)
+}
 
 // FindRecord returns the record with the key of item that ends last. A deny rule has only the actions that its sets lack.
 func (s *State) FindRecord(item Item) (_ Record, exists bool) {
@@ -117,6 +130,15 @@ func ReadItemState(ctx context.Context, c *client.Client, item Item, grantID str
 	})
 }
 
+// ReadDefinitions reads the groups, action sets and conditions, which is what NewTrialPlan needs.
+func ReadDefinitions(ctx context.Context, c *client.Client) (*State, error) {
+	r := &stateReader{client: c, state: newState()}
+	return r.runReads(ctx, nil, r.readActionSets,
+		func(ctx context.Context) error { return r.readGroups(ctx, "") },
+		func(ctx context.Context) error { return r.readConditions(ctx, "") },
+	)
+}
+
 func ignoreNotFound(err error) error {
 	if err != nil && client.AsError(err).Reason == client.ReasonNotFound {
 		return nil
@@ -134,6 +156,9 @@ func (r *stateReader) runReads(ctx context.Context, items []Item, reads ...func(
 	}
 	if r.state.Caller, err = r.client.WhoAmI(ctx); err != nil {
 		return nil, err
+	}
+	if !r.state.canListEverything() {
+		return nil, fmt.Errorf(`%q needs the role "admin", or "auditor" without scopes, to tell which objects exist`, r.state.Caller.GetSubject())
 	}
 	for _, item := range items {
 		if name := item.GetText("name"); item.Kind == Group && r.state.deletedKeys[item.GetKey()] {
@@ -249,7 +274,10 @@ func (r *stateReader) readRoles(ctx context.Context) error {
 func (r *stateReader) readSuspensions(ctx context.Context) error {
 	response, err := r.client.ListSuspendedSubjects(ctx, &pb.ListSuspendedSubjectsRequest{})
 	for _, subject := range response.GetSubjects() {
-		r.state.suspendedSubjects[strings.ToLower(subject)] = true
+		r.state.suspendedSubjects[subject] = true
+	}
+	for _, subject := range response.GetAnyCaseSubjects() {
+		r.state.anyCaseSuspensions[model.LowercaseASCII(subject)] = true
 	}
 	return err
 }

@@ -63,7 +63,13 @@ func (r *Reader) ListSuspendedSubjects(
 		return nil, err
 	}
 	selected, nextToken, refusal := selectPage(r.summary.Access.ListSuspendedSubjects(), request, describeName)
-	return &pb.ListSuspendedSubjectsResponse{Subjects: selected, NextPageToken: nextToken}, r.finishQuery(0, refusal)
+	response := &pb.ListSuspendedSubjectsResponse{Subjects: selected, NextPageToken: nextToken}
+	for _, subject := range selected {
+		if r.summary.Access.FindSuspendedSpelling(subject) != "" {
+			response.AnyCaseSubjects = append(response.AnyCaseSubjects, subject)
+		}
+	}
+	return response, r.finishQuery(0, refusal)
 }
 
 // ListRevokedCertificates returns the revoked serial numbers in lexical order.

@@ -9,6 +9,16 @@ const minRetryDelayMs = 5;
 const maxRetryDelayMs = 250;
 const maxTimerDelayMs = 2 ** 31 - 1;
 
+/** A replacer that throws for a value that JSON.stringify would turn into null or {}, which the server would take as unset. */
+function rejectLossyValue(this: Record<string, unknown>, key: string, value: unknown): unknown {
+  const original = this[key];
+  const isNumeric = original instanceof Date || typeof original === "number";
+  if (isNumeric ? !Number.isFinite(Number(original)) : value instanceof Map || value instanceof Set || value instanceof Promise) {
+    throw new TypeError(`${key} is ${original}; expected a valid Date, a finite number, a plain object or an array`);
+  }
+  return value;
+}
+
 export interface ClientOptions {
   /** Bounds a check, with all retries. The default is 4,000. */
   checkTimeoutMs?: number;
@@ -60,7 +70,7 @@ export class Client extends Methods {
 
   protected async callMethod<Response>(path: string, kind: string, request: object): Promise<Response> {
     const deadline = performance.now() + (kind === "check" ? this.#checkTimeoutMs : this.#callTimeoutMs);
-    const body = JSON.stringify(request);
+    const body = JSON.stringify(request, rejectLossyValue);
     const write = kind === "write" || kind === "batch" ? new WriteCall(body, kind === "batch") : undefined;
     for (let delayMs = minRetryDelayMs; ; delayMs = Math.min(2 * delayMs, maxRetryDelayMs)) {
       try {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"maps"
 	"net/url"
 	"slices"
@@ -17,6 +18,7 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/client"
+	"polaris.example/grantd/internal/dev/testserver"
 	"polaris.example/grantd/internal/ops/manifest"
 )
 
@@ -185,9 +187,29 @@ func (r *itemResource) ModifyPlan(ctx context.Context, request resource.ModifyPl
 	}
 }
 
+// validateItem creates item in a state machine in memory. An update can end the old object first, so it must not start if the new one is invalid.
+func (r *itemResource) validateItem(ctx context.Context, item manifest.Item) error {
+	definitions, err := manifest.ReadDefinitions(ctx, r.client)
+	if err != nil {
+		return err
+	}
+	trial, err := manifest.NewTrialPlan(definitions, []manifest.Item{item}, manifest.Options{})
+	if err != nil {
+		return err
+	}
+	server, err := testserver.New(slog.New(slog.DiscardHandler))
+	if err == nil {
+		_, err = trial.Apply(ctx, server)
+	}
+	return err
+}
+
 func (r *itemResource) Update(ctx context.Context, request resource.UpdateRequest, response *resource.UpdateResponse) {
 	id := getID(request.State.Raw)
 	c, err := r.compareItem(ctx, request.Plan.Raw, id)
+	if err == nil {
+		err = r.validateItem(ctx, c.item)
+	}
 	if r.reportError(&response.Diagnostics, "update", err) {
 		return
 	}

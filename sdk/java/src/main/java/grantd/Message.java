@@ -10,6 +10,8 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collection;
+import java.util.Map;
 import java.util.function.Function;
 
 /**
@@ -63,6 +65,36 @@ public abstract class Message {
     @Override
     public void write(JsonWriter writer, T value) throws IOException {
       writer.value(format.apply(value));
+    }
+  }
+
+  /** Converts a check's context. Gson by itself would omit null values, and maps and lists of anonymous classes. */
+  protected static final class ContextAdapter extends TypeAdapter<Object> {
+    @Override
+    public Object read(JsonReader reader) throws IOException {
+      return GSON.getAdapter(Object.class).read(reader);
+    }
+
+    @Override
+    public void write(JsonWriter writer, Object value) throws IOException {
+      boolean wasSerializingNulls = writer.getSerializeNulls();
+      writer.setSerializeNulls(true);
+      if (value instanceof Map) {
+        writer.beginObject();
+        for (Map.Entry<?, ?> entry : ((Map<?, ?>) value).entrySet()) {
+          write(writer.name(String.valueOf(entry.getKey())), entry.getValue());
+        }
+        writer.endObject();
+      } else if (value instanceof Collection) {
+        writer.beginArray();
+        for (Object element : (Collection<?>) value) {
+          write(writer, element);
+        }
+        writer.endArray();
+      } else {
+        GSON.getAdapter(Object.class).write(writer, value);
+      }
+      writer.setSerializeNulls(wasSerializingNulls);
     }
   }
 
