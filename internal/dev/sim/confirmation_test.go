@@ -374,6 +374,17 @@ func TestCheckWithoutConfirmersTakesOneQuorumRound(t *testing.T) {
 	}
 }
 
+// The only quorum that is left includes both voters of the third site, so no round may depend on the second frozen voter.
+func TestCheckTakesOneQuorumRoundWhileVotersOfTwoSitesAreFrozen(t *testing.T) {
+	for _, names := range [][2]string{{"a1", "b1"}, {"a1", "b2"}, {"c1", "b1"}, {"c1", "b2"}} {
+		t.Run(fmt.Sprint(names), func(t *testing.T) {
+			s := newFallbackScenario(t, polarisRoundTrips)
+			freezeMachine(s.getMachine(names[1]))
+			testutil.RequireNoError(t, verifyFallbackLatency(s, s.getMachine(names[0])))
+		})
+	}
+}
+
 // The other sites apply the last entry by a pair commit, which makes it the barrier of every
 // round. The leader's partner has that entry, and must learn of its commit before the election.
 func TestPartnerOfAFrozenLeaderTakesOneQuorumRound(t *testing.T) {

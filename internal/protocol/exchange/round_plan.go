@@ -30,9 +30,10 @@ const (
 
 // roundPlan is recomputed at each periodic round. The zero value sends to every voter.
 type roundPlan struct {
-	// nearestQuorum has the Raft IDs of the nearest responsive voters that form a quorum, or is nil.
-	nearestQuorum membership.Values
-	// quorumRoundTrip is the round trip to the farthest of them.
+	// recipients has the Raft IDs of the nearest responsive voters that form a quorum, or is nil.
+	// At a replica with confirmers, it has all responsive voters.
+	recipients membership.Values
+	// quorumRoundTrip is the round trip to the farthest voter of the nearest quorum.
 	quorumRoundTrip time.Duration
 	// extraInterval is what this replica adds to minRequestInterval.
 	extraInterval time.Duration
@@ -54,6 +55,12 @@ func (e *Exchange) planRounds(tick clock.Ticks, confirmers []string) roundPlan {
 	})
 	// A call usually requests a round because a confirmer has just failed, so the quorum must not depend on one.
 	selected, reliable := membership.Values{e.self.RaftID: 1}, membership.Values{e.self.RaftID: 1}
+	if len(confirmers) > 0 {
+		// A voter of another site may have failed with it. Such rounds are rare, so the further recipients cost little.
+		for _, voter := range voters {
+			selected[voter.RaftId] = 1
+		}
+	}
 	for _, voter := range voters {
 		if selected[voter.RaftId] = 1; !slices.Contains(confirmers, voter.Node) {
 			reliable[voter.RaftId] = 1
@@ -61,7 +68,7 @@ func (e *Exchange) planRounds(tick clock.Ticks, confirmers []string) roundPlan {
 		if e.holder.IsQuorum(e.applied.Quorum, reliable) {
 			roundTrip := e.peers[voter.Node].RoundTrip
 			extraInterval := min(max(0, longestRoundTrip-roundTrip)/2, maxRequestInterval-minRequestInterval)
-			return roundPlan{nearestQuorum: selected, quorumRoundTrip: roundTrip, extraInterval: extraInterval}
+			return roundPlan{recipients: selected, quorumRoundTrip: roundTrip, extraInterval: extraInterval}
 		}
 	}
 	return roundPlan{}
@@ -83,5 +90,5 @@ func (e *Exchange) PlanRequestedRound(now clock.Reading, tick clock.Ticks, prove
 	if e.hasBroadcast = tick < e.broadcastUntil && !e.hasBroadcast; e.hasBroadcast {
 		return nil, interval
 	}
-	return e.roundPlan.nearestQuorum, interval
+	return e.roundPlan.recipients, interval
 }
