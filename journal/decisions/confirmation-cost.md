@@ -58,3 +58,17 @@ A stall thus causes handshakes that can prolong it. That the stalls which gRPC s
 
 With a third replica in the site, a freeze of 3 s left every second's p99 under 3 ms. With two, the other takes quorum rounds, and the p99 is 88 to 108 ms.
 Five freezes of one replica, 2.5 s apart, made about 30 of 114,000 checks late with either version of the SDK. From the second on, the site had not returned to confirmations by the next, presumably because of the [backoff of leases](lease-backoff.md).
+
+## Frozen voters in two sites
+
+The four remaining voters are then the only quorum, so site a and site c need their round trip of 75 ms. That explains the p99 of 84 ms in rolling freezes.
+
+The first rounds did wait needlessly. A requested round went to the nearest quorum without the confirmers, which included the second frozen voter for 125 ms.
+Only the periodic rounds, 50 ms apart, reached the last voter. A replica with confirmers now sends each requested round to all responsive voters, which is one more message among six voters.
+
+| In the simulator, over eight pairs of frozen voters: the slowest check, ms | Before | After |
+|---|---|---|
+| Sites a and c | 81 to 128 | 81 |
+| Site b | 54 to 91 | 54 |
+
+No check reached the deadline of 200 ms before either, so this does not explain the 0.013% of late checks. It was not measured on real processes.
