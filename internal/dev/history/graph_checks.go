@@ -184,12 +184,20 @@ func (g *graph) findFaultInWrite(op *operation, write *pb.Write, result *pb.Writ
 	case write.GetDelegate() != nil && l.parent != nil && len(l.path) == len(result.Grant.MembershipIds) &&
 		!l.hasPath(op.caller, l.parent.grantee):
 		return "the memberships of a delegation do not lead from its issuer to its parent"
-	case write.GetAddMember() != nil && slices.Contains(g.appendGroups([]grantee{{group: l.group}}, lower.isValid), l.grantee):
+	case write.GetAddMember() != nil && lower.hasCycleThrough(l):
 		return "a membership closes a cycle"
 	case mayGrant(op):
 		return g.findFaultInElevation(op, l)
 	}
 	return ""
+}
+
+// hasCycleThrough reports whether a cycle contains membership, which the entry at b.index has created. The order of
+// that entry's writes is unknown. So if one of them may have removed membership, only the links of earlier entries count.
+func (b graphBound) hasCycleThrough(membership *link) bool {
+	mayBeRemoved := membership.revoked.first <= b.index
+	isConcurrent := func(l *link) bool { return b.isValid(l) && (!mayBeRemoved || l.creation.effect.last < b.index) }
+	return slices.Contains(b.appendGroups([]grantee{{group: membership.group}}, isConcurrent), membership.grantee)
 }
 
 // mayLastUntil reports whether l may have been unrevoked, with an end at or after instant, when op took effect.

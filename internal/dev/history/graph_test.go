@@ -168,3 +168,31 @@ func TestReadsOfGraphGrantsMatchTheirWrites(t *testing.T) {
 		}),
 	})
 }
+
+func TestCycleNeedsMembershipsThatExistTogether(t *testing.T) {
+	sre := grantee{group: "sre"}
+	// joinEntry puts the next write into the entry of the previous one.
+	addNesting := func(s *scenario) { s.addMembership(sre, "on-call", 30*second) }
+	addReverse := func(s *scenario) { s.addMembership(grantee{group: "on-call"}, "sre", 30*second).MembershipId = "reverse" }
+	removeNesting := func(s *scenario) { s.addRemoveMember(sre, "on-call") }
+	joinEntry := func(s *scenario) { s.index, s.now = s.index-1, s.now-20*millisecond }
+	for _, test := range []struct {
+		name       string
+		cycleCount int64
+		steps      []func(*scenario)
+	}{
+		{"two entries", 1, []func(*scenario){addReverse, addNesting}},
+		{"one entry", 2, []func(*scenario){addReverse, joinEntry, addNesting}},
+		{"removed by its own entry", 1, []func(*scenario){addReverse, addNesting, joinEntry, removeNesting}},
+		{"reversed within one entry", 0, []func(*scenario){addNesting, joinEntry, removeNesting, joinEntry, addReverse}},
+	} {
+		s := newScenario()
+		for _, runStep := range test.steps {
+			runStep(s)
+		}
+		report := s.newHistory(Options{}).Verify()
+		if count := report.CountByKind[WrongWriteResult]; count != test.cycleCount {
+			t.Errorf("%s: %d wrong results, expected %d\n%v", test.name, count, test.cycleCount, report.Err())
+		}
+	}
+}
