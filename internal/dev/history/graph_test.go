@@ -173,7 +173,9 @@ func TestCycleNeedsMembershipsThatExistTogether(t *testing.T) {
 	sre := grantee{group: "sre"}
 	// joinEntry puts the next write into the entry of the previous one.
 	addNesting := func(s *scenario) { s.addMembership(sre, "on-call", 30*second) }
-	addReverse := func(s *scenario) { s.addMembership(grantee{group: "on-call"}, "sre", 30*second).MembershipId = "reverse" }
+	addReverse := func(s *scenario) {
+		s.addMembership(grantee{group: "on-call"}, "sre", 30*second).MembershipId = "reverse"
+	}
 	removeNesting := func(s *scenario) { s.addRemoveMember(sre, "on-call") }
 	joinEntry := func(s *scenario) { s.index, s.now = s.index-1, s.now-20*millisecond }
 	for _, test := range []struct {

@@ -90,12 +90,20 @@ func (c *cluster) checkAtRandomAgent(query model.Query) {
 }
 
 // waitForSubleases fails the run unless every agent answers locally within subleaseTimeout, so that forwarding
-// everything fails. It exempts an agent whose site has only resumable machines, which must offer no sublease.
+// everything fails. It exempts an agent whose site has only resumable machines, which must offer no sublease,
+// and one whose site is too distant for a lease.
 func (c *cluster) waitForSubleases() {
 	for _, a := range c.agents {
 		hasParent := slices.ContainsFunc(a.listParents(), func(m *machine) bool { return !m.isResumable() })
-		if hasParent && !c.options.DisableLeases && !c.runUntil(subleaseTimeout, a.hasSublease) {
+		if hasParent && !c.options.DisableLeases && c.canHoldLease(a.name[:1]) && !c.runUntil(subleaseTimeout, a.hasSublease) {
 			c.recordFailure("%s does not answer locally: %s", a.name, a.mirror.GetStatus().Cause)
 		}
 	}
+}
+
+// canHoldLease reports whether the replicas of site are within the documented distance for leases.
+// With five voters, that is a round trip of 250 ms to a majority, which the nearest other site completes.
+func (c *cluster) canHoldLease(site string) bool {
+	isNear := func(other string) bool { return other != site && 2*c.getDelay(site, other) <= 250*time.Millisecond }
+	return c.options.VoterCount == model.MaxVoterCount || slices.ContainsFunc([]string{"a", "b", "c"}, isNear)
 }
