@@ -34,6 +34,8 @@ resource "grantd_grant" "services" {
 
   delegation_depth = 1
   expires_at       = "2100-01-01T00:00:00Z"
+
+  depends_on = [grantd_deny_rule.freeze]
 }
 
 resource "grantd_deny_rule" "freeze" {
@@ -41,6 +43,10 @@ resource "grantd_deny_rule" "freeze" {
   action_sets = [grantd_action_set.deployer.name]
   resource    = "services/*/prod"
   expires_at  = "2100-01-01T00:00:00Z"
+
+  lifecycle {
+    create_before_destroy = true
+  }
 }
 
 resource "grantd_entitlement" "database" {

@@ -86,3 +86,26 @@ func TestDenyRuleOutlastsAGroupThatIsPrunedWithIt(t *testing.T) {
 	f.runCommands("group add-member g u0 --ttl 1h", "grant --group g read a --ttl 1h")
 	testutil.RequireEqual(t, "allowed checks", f.applyAndObserve("owner: x\n"), 0)
 }
+
+func TestPrunedGroupEndsBeforeItsDenyRuleMoves(t *testing.T) {
+	f := newApplyFixture(t)
+	const format = "owner: x\ndefault_ttl: 1d\ndeny_rules: [{name: rule, resource: %s, actions: read}]\n"
+	f.applyFile(fmt.Sprintf(format, "a")+"groups: [{name: g}]\n", "")
+	f.runCommands("group add-member g u0 --ttl 1h", "grant --group g read a --ttl 1h")
+	testutil.RequireEqual(t, "allowed checks", f.applyAndObserve(fmt.Sprintf(format, "b")), 0)
+}
+
+func TestDenyRuleOutlastsTheAccessOfARemovedRequester(t *testing.T) {
+	f := newApplyFixture(t)
+	const format = "owner: x\ndefault_ttl: 1d\nentitlements: [{name: e, resource: a, actions: read, requesters: {subjects: [%s]}}]\n"
+	f.applyFile(fmt.Sprintf(format, "u0"), "")
+	requester, err := client.New(client.Config{Endpoints: []client.Endpoint{{Address: f.address}}, Plaintext: true,
+		GetToken: func(context.Context) (string, error) { return "subject=u0", nil }})
+	testutil.RequireNoError(t, err)
+	defer requester.Close()
+	_, err = requester.RequestAccess(t.Context(), &pb.RequestAccessRequest{Entitlement: "e", Justification: "a test"})
+	testutil.RequireNoError(t, err)
+	f.runCommands("check u0 read a")
+	f.applyFile(fmt.Sprintf(format, "u0")+"deny_rules: [{name: rule, resource: a, actions: read}]\n", "")
+	testutil.RequireEqual(t, "allowed checks", f.applyAndObserve(fmt.Sprintf(format, "u1")), 0)
+}

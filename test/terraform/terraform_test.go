@@ -175,6 +175,11 @@ func TestOpenTofuAppliesChangesImportsAndDestroys(t *testing.T) {
 	w.applyConfiguration("8 imported, 0 added, 0 changed, 0 destroyed")
 	testutil.RequireNoError(t, os.Remove(importPath))
 
+	t.Log("replace a group that an entitlement names")
+	w.runTofu(0, "apply -auto-approve -replace=grantd_group.payments -replace=grantd_entitlement.database")
+	w.applyConfiguration()
+	w.expectCheck("user:alice release services/payments/test", "ALLOWED")
+
 	t.Log("destroy, and create again")
 	w.runGrantd("group add-member payments user:mallory --ttl 1h")
 	w.runTofu(0, "destroy -auto-approve", "8 destroyed")

@@ -26,6 +26,8 @@ const (
 	phaseUndeny
 	// phaseAuthorize has the entitlements, the roles and the administrators of groups.
 	phaseAuthorize
+	phaseRemoveRole
+	// phaseDelete deletes groups and empties action sets, which also ends the access of records that the plan does not own.
 	phaseDelete
 	phaseRelease
 	phaseCount
@@ -39,25 +41,29 @@ type step struct {
 
 // listSteps orders the phases so that no intermediate state allows what neither the present state nor the planned one allows.
 func (p *Plan) listSteps() []step {
+	hasWrites := func(phases ...phase) bool {
+		return slices.ContainsFunc(phases, func(current phase) bool { return len(p.writesByPhase[current]) > 0 })
+	}
 	undeny, lateUndeny := []phase{phaseUndeny}, []phase(nil)
-	if len(p.writesByPhase[phaseDelete]) > 0 {
-		undeny, lateUndeny = nil, undeny // A deny rule may be all that restricts a group which is about to be deleted.
+	if hasWrites(phaseAuthorize, phaseDelete) {
+		undeny, lateUndeny = nil, undeny // A deny rule may be all that restricts the access which those phases end.
 	}
 	access := p.combinePhases(append(
 		[]phase{phaseDefine, phaseRedefine, phaseRedeny, phaseDeny, phaseGrant, phaseAddMember, phaseRevoke, phaseRemoveMember}, undeny...)...)
-	if len(access) > 1 {
-		// A new grant must reach no removed member, and a new member no revoked grant. A decision uses a single grant,
-		// so a grant can be created before its predecessor is revoked, unless a definition changes between them.
-		if len(p.writesByPhase[phaseRedefine])+len(p.writesByPhase[phaseRedeny]) == 0 {
-			access = p.separatePhases(phaseDefine, phaseDeny, phaseRemoveMember, phaseGrant, phaseRevoke, phaseAddMember)
-		} else {
-			access = slices.Concat(p.separatePhases(phaseDefine, phaseDeny, phaseRemoveMember, phaseRevoke),
-				p.combinePhases(phaseRedefine, phaseRedeny), p.separatePhases(phaseGrant, phaseAddMember))
-		}
-		access = append(access, p.separatePhases(undeny...)...)
+	// A new grant must reach no removed member, and a new member no revoked grant. A decision uses a single grant,
+	// so a grant can be created before its predecessor is revoked, unless a definition changes between them.
+	lateDeletions := []phase{phaseDelete}
+	switch isRedefining := hasWrites(phaseRedefine, phaseRedeny); {
+	case isRedefining && (len(access) > 1 || hasWrites(phaseDelete)): // An atomic batch cannot contain a deletion.
+		access = slices.Concat(p.separatePhases(phaseDefine, phaseDeny, phaseRemoveMember, phaseRevoke, phaseDelete),
+			p.combinePhases(phaseRedefine, phaseRedeny), p.separatePhases(phaseGrant, phaseAddMember), p.separatePhases(undeny...))
+		lateDeletions = nil
+	case len(access) > 1:
+		access = append(p.separatePhases(phaseDefine, phaseDeny, phaseRemoveMember, phaseGrant, phaseRevoke, phaseAddMember),
+			p.separatePhases(undeny...)...)
 	}
 	return slices.Concat(p.separatePhases(phaseClaim, phaseClear, phaseGroups, phaseRenew), access,
-		p.separatePhases(phaseAuthorize, phaseDelete), p.separatePhases(lateUndeny...), p.separatePhases(phaseRelease))
+		p.separatePhases(slices.Concat([]phase{phaseAuthorize, phaseRemoveRole}, lateDeletions, lateUndeny, []phase{phaseRelease})...))
 }
 
 func (p *Plan) separatePhases(phases ...phase) (steps []step) {

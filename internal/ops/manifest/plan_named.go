@@ -249,6 +249,6 @@ func (p *planner) planNamedDeletion(change *Change, record Record) {
 		if caller := p.state.Caller; spec.Role == "admin" && (spec.Subject == caller.Subject || slices.Contains(caller.Groups, spec.Group)) {
 			p.errors.addError(0, "%s makes the caller an admin, so another admin must remove it", change.Key)
 		}
-		p.addWrite(phaseDelete, change, &pb.Write{Operation: &pb.Write_RemoveRole{RemoveRole: newRoleRequest(spec)}})
+		p.addWrite(phaseRemoveRole, change, &pb.Write{Operation: &pb.Write_RemoveRole{RemoveRole: newRoleRequest(spec)}})
 	}
 }

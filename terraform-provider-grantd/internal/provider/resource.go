@@ -187,7 +187,8 @@ func (r *itemResource) ModifyPlan(ctx context.Context, request resource.ModifyPl
 	}
 }
 
-// validateItem creates item in a state machine in memory. An update can end the old object first, so it must not start if the new one is invalid.
+// validateItem creates item in a state machine in memory.
+// An update can end the old object first, so it must not start if the new one is invalid.
 func (r *itemResource) validateItem(ctx context.Context, item manifest.Item) error {
 	definitions, err := manifest.ReadDefinitions(ctx, r.client)
 	if err != nil {
