@@ -7,10 +7,12 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/client"
 	"polaris.example/grantd/internal/base/testutil"
+	"polaris.example/grantd/internal/ops/importer"
 	"polaris.example/grantd/internal/ops/manifest"
 )
 
@@ -44,19 +46,24 @@ func (w *observingWriter) BatchWrite(ctx context.Context, request *pb.BatchWrite
 	return response, err
 }
 
-// applyAndObserve applies content with --prune, and returns the checks that were allowed at any point.
-func (f *applyFixture) applyAndObserve(content string) (allowedBits uint) {
+// planFile returns the plan of content with --prune.
+func (f *applyFixture) planFile(content string) *manifest.Plan {
 	connection, err := client.New(client.Config{Endpoints: []client.Endpoint{{Address: f.address}}, Plaintext: true})
 	testutil.RequireNoError(f, err)
 	defer connection.Close()
-	file, err := manifest.ParseFile(strings.NewReader(content), nil)
+	file, err := manifest.ParseFile(strings.NewReader(content), new(importer.Format).ParseTime)
 	testutil.RequireNoError(f, err)
 	state, err := manifest.ReadState(f.Context(), connection, file.Owner, file.Items)
 	testutil.RequireNoError(f, err)
 	plan, err := manifest.NewPlan(state, file.Items, manifest.Options{Owner: file.Owner, Prune: true})
 	testutil.RequireNoError(f, err)
+	return plan
+}
+
+// applyAndObserve applies content with --prune, and returns the checks that were allowed at any point.
+func (f *applyFixture) applyAndObserve(content string) (allowedBits uint) {
 	writer := &observingWriter{applyFixture: f}
-	_, err = plan.Apply(f.Context(), writer)
+	_, err := f.planFile(content).Apply(f.Context(), writer)
 	testutil.RequireNoError(f, err)
 	return writer.allowedBits
 }
@@ -108,4 +115,22 @@ func TestDenyRuleOutlastsTheAccessOfARemovedRequester(t *testing.T) {
 	f.runCommands("check u0 read a")
 	f.applyFile(fmt.Sprintf(format, "u0")+"deny_rules: [{name: rule, resource: a, actions: read}]\n", "")
 	testutil.RequireEqual(t, "allowed checks", f.applyAndObserve(fmt.Sprintf(format, "u1")), 0)
+}
+
+func TestApplyRemovesTheEarlierMembershipOfAConcurrentApply(t *testing.T) {
+	const header = "owner: x\ndefault_ttl: 7d\ngroups: [{name: g}]\ngrants: [{group: g, resource: a, actions: read}]\n"
+	f := newApplyFixture(t)
+	f.applyFile(header, "")
+	immediate := header + "memberships: [{group: g, subject: u0}]\n"
+	delayed := header + fmt.Sprintf("memberships: [{group: g, subject: u0, not_before: %s}]\n", time.Now().Add(24*time.Hour).Format(time.RFC3339))
+	// Both plans precede both applies, so each adds a membership.
+	for _, plan := range []*manifest.Plan{f.planFile(immediate), f.planFile(delayed)} {
+		_, err := plan.Apply(f.Context(), f.server)
+		testutil.RequireNoError(t, err)
+	}
+	testutil.RequireEqual(t, "checks that the concurrent applies allow", f.listAllowedQueries(), 1)
+
+	f.applyFile(delayed, "")
+	testutil.RequireEqual(t, "checks that are allowed before not_before", f.listAllowedQueries(), 0)
+	f.expectCommand(0, delayed, "apply - --exit-code", "No changes")
 }

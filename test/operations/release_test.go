@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"polaris.example/grantd/internal/base/testutil"
+	"polaris.example/grantd/internal/base/version"
 	"polaris.example/grantd/test/harness"
 )
 
@@ -47,7 +48,7 @@ func TestRelease(t *testing.T) {
 		if binary.Section(".interp") != nil {
 			t.Error("the binary is linked dynamically")
 		}
-		expected := strings.TrimSpace(runScript(t, directory, "git -C first describe --tags --always"))
+		expected := version.Number
 		if output := runScript(t, directory, "package/grantd version --json"); !strings.Contains(output, `"version":"`+expected+`"`) {
 			t.Errorf("grantd version printed %s, expected version %s", output, expected)
 		}

@@ -1,20 +1,26 @@
 // Package version identifies the running program.
 package version
 
-import (
-	"cmp"
-	"runtime/debug"
-)
+import "runtime/debug"
+
+// Number is the version of this source tree. scripts/release reads it.
+const Number = "0.5.0"
 
 // release is set by scripts/release through the linker.
 var release string
 
-// Get returns the release's name. Without one it returns the version that the Go
-// toolchain derived from the repository, or "(devel)".
+// Get returns the release's name. Any other build returns Number, with its commit
+// if the Go toolchain has recorded one, as in "0.5.0+0123456789ab".
 func Get() string {
-	var derived string
-	if info, found := debug.ReadBuildInfo(); found {
-		derived = info.Main.Version
+	if release != "" {
+		return release
 	}
-	return cmp.Or(release, derived, "(devel)")
+	if info, found := debug.ReadBuildInfo(); found {
+		for _, setting := range info.Settings {
+			if setting.Key == "vcs.revision" {
+				return Number + "+" + setting.Value[:min(len(setting.Value), 12)]
+			}
+		}
+	}
+	return Number
 }
