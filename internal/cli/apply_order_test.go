@@ -122,7 +122,10 @@ func TestApplyRemovesTheEarlierMembershipOfAConcurrentApply(t *testing.T) {
 	f := newApplyFixture(t)
 	f.applyFile(header, "")
 	immediate := header + "memberships: [{group: g, subject: u0}]\n"
-	delayed := header + fmt.Sprintf("memberships: [{group: g, subject: u0, not_before: %s}]\n", time.Now().Add(24*time.Hour).Format(time.RFC3339))
+	delayed := header + fmt.Sprintf(
+		"memberships: [{group: g, subject: u0, not_before: %s}]\n",
+		time.Now().Add(24*time.Hour).Format(time.RFC3339),
+	)
 	// Both plans precede both applies, so each adds a membership.
 	for _, plan := range []*manifest.Plan{f.planFile(immediate), f.planFile(delayed)} {
 		_, err := plan.Apply(f.Context(), f.server)

@@ -110,7 +110,7 @@ func writeFixture(t *testing.T, directory string) {
 	writeFormat2History(t, disk)
 	writeFormat3History(t, disk)
 	writeFormat4History(t, disk)
-	raiseFrozenFormat(t, disk, migration.Format5)
+	writeFormat5History(t, disk)
 	testutil.RequireNoError(t, disk.Compact(math.MaxUint64))
 
 	// The tail has a committed entry and one that is not.

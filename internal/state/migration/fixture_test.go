@@ -46,7 +46,7 @@ type fixture struct {
 }
 
 // lastReleasedFormat is the newest format with fixtures.
-const lastReleasedFormat = migration.Format4
+const lastReleasedFormat = migration.Format5
 
 func runForEachRelease(t *testing.T, test func(*testing.T, migration.Format)) {
 	for format := migration.Format1; format <= lastReleasedFormat; format++ {
@@ -158,6 +158,7 @@ type replay struct {
 	outcomes, state []string
 	// behaviors has, for each write, its kind and the reason of its error.
 	behaviors []string
+	entries   []*wire.LogEntry
 }
 
 // replayLog applies the rest of the log to a copy of the data directory. It calls inspect, unless that is nil, after the last entry.
@@ -193,6 +194,7 @@ func (r *replay) applyEntry(t *testing.T, disk *storage.Disk, index uint64) {
 	testutil.RequireNoError(t, err)
 	applied, err := disk.Apply(entries)
 	testutil.RequireNoError(t, err)
+	r.entries = append(r.entries, entry)
 	for proposalIndex, proposal := range entry.GetProposals() {
 		for writeIndex, write := range proposal.Writes {
 			result := applied.Results[proposalIndex].Writes[writeIndex]

@@ -83,7 +83,7 @@ func TestSomeFixtureDependsOnEachRule(t *testing.T) {
 		fixtures := listFixtures(t, format, lastReleasedFormat)
 		for _, rule := range migration.ListRules() {
 			// Version 0.4.0 cannot export the audit record of a write with max_access, so only ruleExamples covers that rule.
-			if rule == migration.MaxAccessIsEnforced {
+			if rule == migration.MaxAccessIsEnforced && format == migration.Format4 {
 				continue
 			}
 			if migration.IsAtBoundary(rule, format) && findDependentFixture(t, fixtures, rule, format) == nil {

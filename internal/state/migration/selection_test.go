@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"errors"
 	"flag"
+	"fmt"
 	"io/fs"
 	"os"
 	"path"
@@ -12,8 +13,14 @@ import (
 	"testing"
 
 	"github.com/klauspost/compress/zstd"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/reflect/protopath"
+	"google.golang.org/protobuf/reflect/protorange"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"polaris.example/grantd/internal/base/testutil"
+	"polaris.example/grantd/internal/state/audit"
+	"polaris.example/grantd/internal/state/keyspace"
 	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/storage"
 )
@@ -24,7 +31,7 @@ var candidateDirectory = flag.String("candidates", "", "the directory in which t
 const maxBehaviorLineCount = 150
 
 // TestSelectFixtures is the last step of testdata/generate. It compares the replay of every candidate with its release.
-// It then adds to the archive the smallest candidates for the rules, and for the outcomes of writes, that no fixture has yet.
+// It then adds to the archive the smallest candidates for the rules, the outcomes of writes and the fields that no fixture has yet.
 func TestSelectFixtures(t *testing.T) {
 	if *candidateDirectory == "" {
 		t.Skip("-candidates is not set")
@@ -57,7 +64,7 @@ func TestSelectFixtures(t *testing.T) {
 			}
 		}
 		if format == lastReleasedFormat {
-			selected = addNewBehaviors(t, selected, candidates)
+			selected = addNewBehaviors(t, listFixtures(t, format-1, format-1), selected, candidates)
 		}
 		t.Logf("added %d of %d candidates to %d fixtures", len(selected)-previousCount, len(candidates), previousCount)
 		if len(selected) > previousCount {
@@ -66,16 +73,63 @@ func TestSelectFixtures(t *testing.T) {
 	})
 }
 
-func addNewBehaviors(t *testing.T, selected, candidates []*fixture) []*fixture {
+// appendFieldNames appends the name of each field that is set in message or in a message within it, with the value of an enum.
+func appendFieldNames(names []string, message protoreflect.Message) []string {
+	_ = protorange.Range(message, func(path protopath.Values) error { // The callback returns no error.
+		last := path.Index(-1)
+		if field := last.Step.FieldDescriptor(); field != nil {
+			number, _ := last.Value.Interface().(protoreflect.EnumNumber)
+			names = append(names, fmt.Sprint(field.FullName(), " ", number))
+		}
+		return nil
+	})
+	return names
+}
+
+// listStoredFields names the fields of the fixture's audit records, and the kinds of keys in its state with the field numbers of their values.
+func (f *fixture) listStoredFields(t *testing.T) (names []string) {
+	decoder := audit.NewDecoder(bytes.NewReader(f.readFile(t, "audit.jsonl")))
+	for record, err := decoder.Decode(); err == nil; record, err = decoder.Decode() {
+		for _, name := range appendFieldNames(nil, record.ProtoReflect()) {
+			names = append(names, "audit "+name)
+		}
+	}
+	for _, line := range f.state {
+		var key, value []byte
+		_, err := fmt.Sscanf(line, "%q %q", &key, &value)
+		testutil.RequireNoError(t, err)
+		kind := key[:1]
+		if key[0] == keyspace.PrefixProvisioning || key[0] == keyspace.PrefixMetadata {
+			kind = key[:2]
+		}
+		// The digest is the only value that is not a message.
+		for names = append(names, string(kind)); len(value) > 0 && string(kind) != "md"; {
+			number, _, size := protowire.ConsumeField(value)
+			if size < 0 {
+				break
+			}
+			names, value = append(names, fmt.Sprintf("%s %d", kind, number)), value[size:]
+		}
+	}
+	return names
+}
+
+// addNewBehaviors appends to selected the candidates with a behavior or a stored field that neither earlier nor selected has.
+func addNewBehaviors(t *testing.T, earlier, selected, candidates []*fixture) []*fixture {
 	isCovered := map[string]bool{}
 	coverBehaviors := func(f *fixture) (hasNew bool) {
 		previousCount := len(isCovered)
-		for _, behavior := range f.replayLog(t, nil).behaviors {
+		replayed := f.replayLog(t, nil)
+		behaviors := append(f.listStoredFields(t), replayed.behaviors...)
+		for _, entry := range replayed.entries {
+			behaviors = appendFieldNames(behaviors, entry.ProtoReflect())
+		}
+		for _, behavior := range behaviors {
 			isCovered[behavior] = true
 		}
 		return len(isCovered) > previousCount
 	}
-	for _, f := range selected {
+	for _, f := range slices.Concat(earlier, selected) {
 		coverBehaviors(f)
 	}
 	for _, f := range candidates {
