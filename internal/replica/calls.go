@@ -17,6 +17,9 @@ import (
 	"polaris.example/grantd/internal/wire"
 )
 
+// readinessTimeout exceeds the age of the last lease at which GetReadiness fails, so load does not make ConfirmReadiness fail sooner.
+const readinessTimeout = time.Second
+
 // ObserveCaller records the caller's clock in one stream message, and returns the Stamp of its checks.
 func (r *Replica) ObserveCaller(timebase *clock.CallerTimebase, stamp int64) clock.Stamp {
 	return r.node.ObserveCaller(timebase, stamp)
@@ -44,10 +47,8 @@ func (r *Replica) Read(ctx context.Context, caller *wire.Caller, query func(*que
 	if r.node.TryRead(read) {
 		return read.Err
 	}
-	failures, deadline := make(chan *apierror.Error, 1), time.Now().Add(waiters.Timeout)
-	for {
-		r.waiters.AddWait(ctx, &read.Wait, deadline, func(failure *apierror.Error) { failures <- failure })
-		if failure := <-failures; failure != nil {
+	for deadline := time.Now().Add(waiters.Timeout); ; {
+		if failure := r.waiters.WaitUntilOver(ctx, &read.Wait, deadline); failure != nil {
 			return failure
 		}
 		if r.node.TryRead(read) {
@@ -111,6 +112,21 @@ func (r *Replica) GetReadiness() *apierror.Error {
 		return protocol.ErrStopping
 	}
 	return r.node.GetReadiness()
+}
+
+// ConfirmReadiness returns nil once the replica has the proof that a check would need, so it is right after a freeze too.
+// It waits for at most readinessTimeout.
+func (r *Replica) ConfirmReadiness(ctx context.Context) *apierror.Error {
+	var wait protocol.Wait
+	for deadline := time.Now().Add(readinessTimeout); r.ctx.Err() == nil; {
+		if isDone, failure := r.node.TryReadiness(&wait); isDone {
+			return failure
+		}
+		if failure := r.waiters.WaitUntilOver(ctx, &wait, deadline); failure != nil {
+			return failure
+		}
+	}
+	return protocol.ErrStopping
 }
 
 // GetSummary returns the applied state, which is not proved current.

@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// peerStatusTimeout covers the three round trips of a status transfer, of up to 500 ms each.
-	peerStatusTimeout = 1500 * time.Millisecond
+	// peerStatusTimeout covers the three round trips of a status transfer and that of ConfirmReadiness, of up to 500 ms each.
+	peerStatusTimeout = 2 * time.Second
 	// maxPeerStatusAge bounds the rate at which callers can make the replica connect to its peers.
 	maxPeerStatusAge   = 500 * time.Millisecond
 	maxPeerStatusBytes = 256 << 10

@@ -225,6 +225,21 @@ func TestProbesFollowReadiness(t *testing.T) {
 	testutil.WaitUntil(t, testTimeout, "health is NOT_SERVING", func() bool { return getHealth() == healthpb.HealthCheckResponse_NOT_SERVING })
 }
 
+func TestNoReportIsReadyWithoutAConfirmation(t *testing.T) {
+	f := startFixture(t)
+	client := f.newClient("service:a")
+	f.backend.confirmationFailure.Store(errNoQuorum)
+	statusCode, _ := client.sendHTTP(http.MethodGet, "/readyz", nil)
+	testutil.RequireEqual(t, "status code of /readyz", statusCode, http.StatusServiceUnavailable)
+	health := requireValue(healthpb.NewHealthClient(client.connection).Check(t.Context(), &healthpb.HealthCheckRequest{}))
+	testutil.RequireEqual(t, "gRPC health", health.GetStatus(), healthpb.HealthCheckResponse_NOT_SERVING)
+	status := requireValue(pb.NewAdminServiceClient(client.connection).GetStatus(t.Context(), &pb.GetStatusRequest{}))
+	testutil.RequireEqual(t, "ready", status.GetReady(), false)
+	testutil.RequireEqual(t, "reason", status.GetError().GetReason(), apierror.NoQuorum)
+	_, metrics := client.sendHTTP(http.MethodGet, "/metrics", nil)
+	testutil.RequireEqual(t, "the metrics have grantd_ready 0", strings.Contains(string(metrics), "grantd_ready 0"), true)
+}
+
 func TestMetricsCountOutcomes(t *testing.T) {
 	client := startFixture(t).newClient("service:a")
 	client.postJSON("/v1/batch-check", `{"checks":[`+plainCheck+","+plainCheck+`]}`)

@@ -54,9 +54,11 @@ type fakeBackend struct {
 	resumeWaiters chan struct{}
 	waiterCount   atomic.Int32
 	readiness     atomic.Pointer[apierror.Error]
-	lastCaller    atomic.Pointer[wire.Caller]
-	lastStamp     atomic.Int64
-	floor         atomic.Int64
+	// confirmationFailure is the result of ConfirmReadiness.
+	confirmationFailure atomic.Pointer[apierror.Error]
+	lastCaller          atomic.Pointer[wire.Caller]
+	lastStamp           atomic.Int64
+	floor               atomic.Int64
 }
 
 func (b *fakeBackend) TryChecks(batch *protocol.CheckBatch) bool {
@@ -126,6 +128,10 @@ func (b *fakeBackend) Write(ctx context.Context, _ *wire.Caller, writes []*pb.Wr
 func (b *fakeBackend) ObserveCaller(_ *clock.CallerTimebase, stamp int64) clock.Stamp {
 	b.lastStamp.Store(stamp)
 	return clock.Stamp{}
+}
+
+func (b *fakeBackend) ConfirmReadiness(context.Context) *apierror.Error {
+	return b.confirmationFailure.Load()
 }
 
 func (b *fakeBackend) GetReadiness() *apierror.Error { return b.readiness.Load() }

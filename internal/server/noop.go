@@ -60,6 +60,9 @@ func (NoopBackend) GetStatus() *pb.GetStatusResponse {
 	return &pb.GetStatusResponse{Node: "noop", Phase: "serving", Ready: true}
 }
 
+// ConfirmReadiness reports ready.
+func (NoopBackend) ConfirmReadiness(context.Context) *apierror.Error { return nil }
+
 // GetReadiness reports ready.
 func (NoopBackend) GetReadiness() *apierror.Error { return nil }
 

@@ -64,6 +64,12 @@ var freezeMutants = []mutant{
 		expectedFailure: revokedGrantAllowed,
 	},
 	{
+		name:            "readiness needs no proof",
+		edits:           []edit{{"protocol/check/readiness.go", "kind != freshness.NoProof", "kind >= freshness.NoProof"}},
+		scenario:        "TestThawedVoterReportsReadinessOnlyAfterItsRejoin",
+		expectedFailure: `is ready under the Raft ID \S+ from before the freeze`,
+	},
+	{
 		name:            "read uses evidence from before its arrival",
 		edits:           []edit{{"protocol/check/view.go", "min(v.ConfirmedRound, v.Estimate.GetRound())", "v.ConfirmedRound"}},
 		scenario:        "TestReadAfterAFreezeGetsANewInterval",

@@ -3,10 +3,13 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/protocol"
 	"polaris.example/grantd/internal/protocol/continuity"
 )
 
@@ -39,6 +42,36 @@ func (s scenario) freezeAndThaw(machines []*machine, duration time.Duration) {
 	}
 }
 
+// probeReadiness returns what a status or a health probe of m reports.
+func (s scenario) probeReadiness(m *machine) (failure *apierror.Error) {
+	s.t.Helper()
+	var wait protocol.Wait
+	p, isDone := m.process, false
+	p.runCall(&call{wait: &wait, attempt: func() bool {
+		isDone, failure = p.node.TryReadiness(&wait)
+		return isDone
+	}})
+	for deadline := s.now + time.Second; !isDone; s.runFor(time.Millisecond) {
+		if s.now > deadline {
+			s.t.Fatalf("the probe of %s has no result after 1 s", m.name)
+		}
+	}
+	return failure
+}
+
+// waitUntilProbesSucceed does what an operator's automation does between the maintenance of two machines.
+func (s scenario) waitUntilProbesSucceed(machines []*machine) {
+	s.t.Helper()
+	deadline := s.now + recoveryTimeout
+	for _, m := range machines {
+		for ; s.probeReadiness(m) != nil; s.runFor(5 * time.Millisecond) {
+			if s.now > deadline {
+				s.t.Fatalf("%s is not ready after %v", m.name, recoveryTimeout)
+			}
+		}
+	}
+}
+
 // measureRecovery returns the time until all of machines are ready, and have applied an entry that was appended after the call.
 func (s scenario) measureRecovery(machines []*machine) time.Duration {
 	s.t.Helper()
@@ -66,7 +99,28 @@ func TestLongFreezesThatFollowEachRejoinCauseNoOutage(t *testing.T) {
 	})
 }
 
-// The thawed voter is a third faulty one until it has rejoined, although it first reports its readiness from before the freeze.
+func TestThawedVoterReportsReadinessOnlyAfterItsRejoin(t *testing.T) {
+	for _, confirmerCount := range []int{0, 1} {
+		t.Run(fmt.Sprint(confirmerCount, " confirmers"), func(t *testing.T) {
+			options := newSixVoterOptions(1)
+			options.ConfirmerCount = confirmerCount
+			s := newScenario(t, options)
+			s.requireGrant(s.machines[0], time.Hour)
+			for _, names := range [][]string{{"c2"}, {"b2"}, {"a1", "b1"}} {
+				frozen := s.getMachines(names...)
+				raftID := frozen[0].getStatus().RaftId
+				s.streamChecks(s.getOthers(frozen...), longFreezeDuration, s.expectAllowed, modeStream)
+				s.freezeAndThaw(frozen, longFreezeDuration)
+				s.waitUntilProbesSucceed(frozen)
+				if frozen[0].getStatus().RaftId == raftID {
+					t.Errorf("%s is ready under the Raft ID %s from before the freeze, expected a new one", names[0], raftID)
+				}
+			}
+		})
+	}
+}
+
+// The thawed voter is a third faulty one until it has rejoined, although its View from before the freeze has no failure.
 func TestTwoFreezesDuringARejoinStopServiceUntilTheyEnd(t *testing.T) {
 	runWithSeveralSeeds(t, func(t *testing.T, seed uint64) {
 		s := newFreezeScenario(t, seed)

@@ -193,6 +193,7 @@ func (r *replica) GetTimeBounds() model.TimeBounds {
 }
 
 func (*replica) ObserveCaller(*clock.CallerTimebase, int64) clock.Stamp { return clock.Stamp{} }
+func (*replica) ConfirmReadiness(context.Context) *apierror.Error       { return nil }
 func (*replica) GetReadiness() *apierror.Error                          { return nil }
 func (*replica) ServeStatus(func() *pb.GetStatusResponse)               {}
 func (*replica) CollectPeerStatuses() []*pb.GetStatusResponse           { return nil }

@@ -36,6 +36,9 @@ type Report struct {
 // NoAction is the OperatorAction of a wait that ends by itself.
 const NoAction = "None: this completes automatically."
 
+// WaitingForQuorum is the WaitingFor of a serving replica whose rounds get no quorum.
+const WaitingForQuorum = "a majority of voters to confirm that this replica is current"
+
 // FreeSpaceAction is the OperatorAction of a replica whose disk has no space for an image.
 const FreeSpaceAction = "Free space or grow the file system: the replica keeps its old data until the transfer is installed."
 

@@ -96,6 +96,13 @@ func (s *Set) AddWait(ctx context.Context, wait *check.Wait, deadline time.Time,
 	s.addWaiter(waiter{ctx: ctx, wait: wait, deadline: deadline, onEnd: onEnd})
 }
 
+// WaitUntilOver is AddWait for a caller that can block.
+func (s *Set) WaitUntilOver(ctx context.Context, wait *check.Wait, deadline time.Time) *apierror.Error {
+	failures := make(chan *apierror.Error, 1)
+	s.AddWait(ctx, wait, deadline, func(failure *apierror.Error) { failures <- failure })
+	return <-failures
+}
+
 func (s *Set) addWaiter(w waiter) {
 	wait := w.wait
 	if callDeadline, hasDeadline := w.ctx.Deadline(); hasDeadline && callDeadline.Before(w.deadline) {

@@ -51,6 +51,12 @@ type Backend interface {
 	GetReadiness() *apierror.Error
 }
 
+// ReadinessConfirmer is implemented by a Backend whose GetReadiness can be outdated after a freeze of its machine.
+type ReadinessConfirmer interface {
+	// ConfirmReadiness returns nil if a check that arrives now would be decided. It can block.
+	ConfirmReadiness(ctx context.Context) *apierror.Error
+}
+
 // Pipeline admits, decides and records checks.
 type Pipeline struct {
 	Backend   Backend
@@ -70,6 +76,15 @@ type Pipeline struct {
 // GetReadiness returns nil while the server should receive checks.
 func (p *Pipeline) GetReadiness() *apierror.Error {
 	return cmp.Or(p.GetShutdownError(), p.Backend.GetReadiness())
+}
+
+// ConfirmReadiness is GetReadiness for a probe, which can wait for a ReadinessConfirmer.
+func (p *Pipeline) ConfirmReadiness(ctx context.Context) *apierror.Error {
+	failure := p.GetReadiness()
+	if confirmer, isConfirmer := p.Backend.(ReadinessConfirmer); isConfirmer && failure == nil {
+		return confirmer.ConfirmReadiness(ctx)
+	}
+	return failure
 }
 
 // AdmitCaller starts a request of caller, unless its credential is revoked or has expired.

@@ -71,7 +71,7 @@ func New(api *rpc.API, loops *eventloop.Group) *Server {
 	api.Metrics.AddCounter("grantd_grpc_hand_overs_total", "gRPC connections that have left the event loops, where a unary check costs least.",
 		func() float64 { return float64(s.handOverCount.Load()) })
 	s.registerAPI()
-	healthpb.RegisterHealthServer(anonymousServices{s}, s.health)
+	healthpb.RegisterHealthServer(anonymousServices{s}, healthService{Server: s.health, checks: api.Checks})
 	reflection.Register(s)
 	return s
 }

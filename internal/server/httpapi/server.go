@@ -224,8 +224,8 @@ func (s *Server) registerOperationalRoutes() {
 		writeJSON(writer, http.StatusOK, []byte(`{"status":"ok"}`))
 		return nil
 	})
-	s.addAnonymousRoute("/readyz", func(writer http.ResponseWriter, _ *http.Request) *apierror.Error {
-		if err := s.api.Checks.GetReadiness(); err != nil {
+	s.addAnonymousRoute("/readyz", func(writer http.ResponseWriter, request *http.Request) *apierror.Error {
+		if err := s.api.Checks.ConfirmReadiness(request.Context()); err != nil {
 			// The message can describe the cluster, so an anonymous caller gets only the reason.
 			writeError(writer, http.StatusServiceUnavailable, apierror.New(err.Reason, "not ready; GET /v1/status has the cause"))
 		} else {

@@ -33,6 +33,7 @@ type Replica interface {
 	check.Backend
 	session.Replica
 	Write(ctx context.Context, caller *wire.Caller, writes []*pb.Write) ([]*pb.WriteResult, error)
+	check.ReadinessConfirmer
 	GetStatus() *pb.GetStatusResponse
 	ServeStatus(getStatus func() *pb.GetStatusResponse)
 	CollectPeerStatuses() []*pb.GetStatusResponse
@@ -75,6 +76,7 @@ type service struct {
 // Backend adapts a service to server.Backend.
 type Backend struct {
 	check.Backend
+	check.ReadinessConfirmer
 	*watch.Hub
 	authn.Validator
 	service  *service
@@ -93,7 +95,9 @@ func NewBackend(options Options) *Backend {
 	s.Metrics.AddStatus(s.getMetricsStatus)
 	s.Replica.ServeStatus(s.getMetricsStatus)
 	s.Metrics.AddGauge("grantd_watchers", "Open watches.", func() float64 { return float64(hub.GetWatcherCount()) })
-	b := &Backend{Backend: s.Replica, Hub: hub, Validator: s, service: s, handlers: map[string]grpc.UnaryHandler{}}
+	b := &Backend{
+		Backend: s.Replica, ReadinessConfirmer: s.Replica, Hub: hub, Validator: s, service: s, handlers: map[string]grpc.UnaryHandler{},
+	}
 	b.sessions = &session.Hub{Replica: s.Replica, Admission: s.Admission, GetShutdownError: s.GetShutdownError, Logger: s.Logger}
 	s.Metrics.AddGauge("grantd_sessions", "Registered sessions.", func() float64 { return float64(b.sessions.GetSessionCount()) })
 	// A generated handler gives its interceptor the function that calls the typed method.

@@ -17,9 +17,25 @@ import (
 	"polaris.example/grantd/internal/wire"
 )
 
-// getStatus adds what belongs to the process and its machine to the replica's status.
-func (s *service) getStatus() *pb.GetStatusResponse {
+// getConfirmedStatus returns a status that is ready only if the replica has confirmed that after the call began.
+func (s *service) getConfirmedStatus(ctx context.Context) *pb.GetStatusResponse {
+	initial := s.Replica.GetStatus()
+	if !initial.GetReady() {
+		return initial
+	}
+	failure := s.Replica.ConfirmReadiness(ctx)
 	status := s.Replica.GetStatus()
+	// `grantd recover accept-time` takes this interval for the time at which its request arrived.
+	status.WitnessInterval = initial.WitnessInterval
+	if failure != nil && status.GetReady() {
+		status.Ready, status.Error, status.WaitingFor = false, failure.ToProto(), recovery.WaitingForQuorum
+	}
+	return status
+}
+
+// getStatus adds what belongs to the process and its machine to the replica's status.
+func (s *service) getStatus(ctx context.Context) *pb.GetStatusResponse {
+	status := s.getConfirmedStatus(ctx)
 	status.Version = version.Get()
 	if s.Trust != nil {
 		status.ServerKey = s.Trust.ListKeys().ServerKey
@@ -34,7 +50,7 @@ func (s *service) getStatus() *pb.GetStatusResponse {
 
 func (s *service) GetStatus(ctx context.Context, request *pb.GetStatusRequest) (*pb.GetStatusResponse, error) {
 	// The status comes first: if it shows that the replica has caught up, so has the state that authenticates the caller.
-	status, caller := s.getStatus(), authn.GetCaller(ctx)
+	status, caller := s.getStatus(ctx), authn.GetCaller(ctx)
 	if err := s.authenticateWithoutQuorum(ctx, caller); err != nil {
 		return nil, err
 	}
@@ -59,7 +75,7 @@ func (s *service) GetStatus(ctx context.Context, request *pb.GetStatusRequest) (
 
 // getMetricsStatus returns the status from which the metrics are derived, and which peers get.
 func (s *service) getMetricsStatus() *pb.GetStatusResponse {
-	status := s.getStatus()
+	status := s.getStatus(context.Background())
 	if mayLackRevocations(status) {
 		return withholdDetails(status)
 	}
