@@ -18,13 +18,13 @@ import (
 )
 
 // getConfirmedStatus returns a status that is ready only if the replica has confirmed that after the call began.
-func (s *service) getConfirmedStatus(ctx context.Context) *pb.GetStatusResponse {
-	initial := s.Replica.GetStatus()
+func getConfirmedStatus(ctx context.Context, replica Replica) *pb.GetStatusResponse {
+	initial := replica.GetStatus()
 	if !initial.GetReady() {
 		return initial
 	}
-	failure := s.Replica.ConfirmReadiness(ctx)
-	status := s.Replica.GetStatus()
+	failure := replica.ConfirmReadiness(ctx)
+	status := replica.GetStatus()
 	// `grantd recover accept-time` takes this interval for the time at which its request arrived.
 	status.WitnessInterval = initial.WitnessInterval
 	if failure != nil && status.GetReady() {
@@ -35,7 +35,7 @@ func (s *service) getConfirmedStatus(ctx context.Context) *pb.GetStatusResponse 
 
 // getStatus adds what belongs to the process and its machine to the replica's status.
 func (s *service) getStatus(ctx context.Context) *pb.GetStatusResponse {
-	status := s.getConfirmedStatus(ctx)
+	status := getConfirmedStatus(ctx, s.Replica)
 	status.Version = version.Get()
 	if s.Trust != nil {
 		status.ServerKey = s.Trust.ListKeys().ServerKey
