@@ -237,7 +237,7 @@ func TestNoReportIsReadyWithoutAConfirmation(t *testing.T) {
 	testutil.RequireEqual(t, "ready", status.GetReady(), false)
 	testutil.RequireEqual(t, "reason", status.GetError().GetReason(), apierror.NoQuorum)
 	_, metrics := client.sendHTTP(http.MethodGet, "/metrics", nil)
-	testutil.RequireEqual(t, "the metrics have grantd_ready 0", strings.Contains(string(metrics), "grantd_ready 0"), true)
+	testutil.RequireEqual(t, "the metrics have grantd_ready 0", strings.Contains(metrics, "grantd_ready 0"), true)
 }
 
 func TestMetricsCountOutcomes(t *testing.T) {
