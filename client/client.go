@@ -74,6 +74,7 @@ func New(config Config) (*Client, error) {
 	c.startCertificatePolling(servers)
 	c.router.needsStandbys.Store(!config.DisableRemoteStandby)
 	c.router.setEndpoints(config.Endpoints)
+	c.goroutines.Go(c.router.runStandbyCleanup)
 	poller := &retirementPoller{client: c, set: retirements, nextIndex: rand.Uint()}
 	if !config.DisableDiscovery {
 		c.goroutines.Go((&discovery{client: c, retirements: poller}).runDiscovery)

@@ -40,9 +40,11 @@ type replica struct {
 	health
 	client  *Client
 	address string
-	site    string // Guarded by router.mutex.
+	// site and dialedAt are guarded by router.mutex.
+	site     string
+	dialedAt time.Duration
 
-	// lifetime ends when the client closes or the replica leaves the cluster.
+	// lifetime ends when the client closes, the replica leaves the cluster, or it is a surplus standby.
 	lifetime context.Context
 	cancel   context.CancelFunc
 	// stream is nil until dial. Between streams it is the last one, closed.
@@ -105,6 +107,7 @@ func (r *replica) dialConnection() {
 	if r.isDialed() {
 		return
 	}
+	r.dialedAt = readClock()
 	err := r.lifetime.Err()
 	if err == nil {
 		err = r.replaceConnection()
@@ -172,9 +175,14 @@ func (r *replica) waitForFirstRedial() {
 // standby soon after it stops doing so.
 func (r *replica) setRefusal(refusal *Error) {
 	previous := r.refusal.Swap(refusal)
+	if r.lifetime.Err() != nil {
+		return // The client has closed the connection itself.
+	}
 	if previous != nil && refusal == nil {
 		now := readClock()
 		r.observeReturn(now, now-time.Duration(r.refusingSince.Load()))
+		// This cancels the handshakes with the site's other replicas. The delay lets the stream record its first round trip.
+		time.AfterFunc(redialStep, r.client.router.closeSurplusStandbys)
 	}
 	if previous == nil && refusal != nil {
 		r.refusingSince.Store(int64(readClock()))
