@@ -3,7 +3,6 @@ package sequencer
 import (
 	"maps"
 	"math"
-	"slices"
 
 	"polaris.example/grantd/internal/protocol/clock"
 )
@@ -14,12 +13,6 @@ const (
 	// The window grows until bulk writes add this much to that time. The delay is what a replica lags, and what other writes wait.
 	maxQueueDelay       = 175 / clock.MillisecondsPerTick
 	maxSharedQueueDelay = 50 / clock.MillisecondsPerTick
-	// The delay of distant replicas varies by more than that without any queue. For each tick by which the base delay exceeds nearDelay,
-	// the queue may be one tick longer, up to maxQueueDelay, and the window follows the lowest delay of filterTicksPerTick more ticks.
-	nearDelay          = 125 / clock.MillisecondsPerTick
-	filterTicksPerTick = 3
-	// maxFilterPeriod bounds how far the window overshoots.
-	maxFilterPeriod = 200 / clock.MillisecondsPerTick
 	// The window starts again from initialWindowWeight after it was mostly unused for windowLifetime.
 	initialWindowWeight = 1000
 	windowLifetime      = 1000 / clock.MillisecondsPerTick
@@ -76,11 +69,7 @@ type pacer struct {
 	// usedAt is the last tick at which the window was in use.
 	usedAt   clock.Ticks
 	replicas map[uint64]*replicaProgress
-	// recentDelays has the samples that can still be the lowest, in ascending order of both fields.
-	recentDelays []delaySample
 }
-
-type delaySample struct{ observedAt, delay clock.Ticks }
 
 func newPacer() pacer {
 	return pacer{window: initialWindowWeight, replicas: map[uint64]*replicaProgress{}}
@@ -106,7 +95,7 @@ func (p *pacer) observeProgress(now clock.Ticks, releasedIndex uint64, replicas 
 	appliedIndex := p.findAppliedIndex(now, releasedIndex, replicas)
 	for ; len(p.entries) > 0 && p.entries[0].index <= appliedIndex; p.entries = p.entries[1:] {
 		p.weight -= p.entries[0].weight
-		p.adaptWindow(now, p.entries[0], queueDelay)
+		p.adaptWindow(p.entries[0], now-p.entries[0].appendedAt, queueDelay)
 	}
 }
 
@@ -137,23 +126,12 @@ func (p *pacer) findAppliedIndex(now clock.Ticks, releasedIndex uint64, replicas
 }
 
 // adaptWindow moves the window so that, over one round trip, it changes by the ratio of the target delay to the measured one.
-func (p *pacer) adaptWindow(now clock.Ticks, entry pacedEntry, queueDelay clock.Ticks) {
-	p.updateBaseDelay(entry, now-entry.appendedAt)
-	excessDelay := max(p.baseDelay-float64(nearDelay), 0)
-	delay := p.filterDelay(delaySample{now, now - entry.appendedAt}, min(clock.Ticks(filterTicksPerTick*excessDelay), maxFilterPeriod))
-	targetDelay := p.baseDelay + min(float64(queueDelay)+excessDelay, float64(maxQueueDelay))
-	growth := min(targetDelay/float64(max(delay, 1))-1, maxWindowGrowth)
+func (p *pacer) adaptWindow(entry pacedEntry, delay, queueDelay clock.Ticks) {
+	p.updateBaseDelay(entry, delay)
+	growth := min((p.baseDelay+float64(queueDelay))/float64(max(delay, 1))-1, maxWindowGrowth)
 	if growth < 0 || p.isWindowUsed(entry.totalWeight) {
 		p.window = min(max(p.window+growth*float64(entry.weight), minWindowWeight), maxWindowWeight)
 	}
-}
-
-// filterDelay adds sample, and returns the lowest delay of the last period. A standing queue raises that, and jitter does not.
-func (p *pacer) filterDelay(sample delaySample, period clock.Ticks) clock.Ticks {
-	p.recentDelays = append(slices.DeleteFunc(p.recentDelays, func(earlier delaySample) bool {
-		return earlier.delay >= sample.delay || sample.observedAt-earlier.observedAt >= period
-	}), sample)
-	return p.recentDelays[0].delay
 }
 
 func (p *pacer) updateBaseDelay(entry pacedEntry, delay clock.Ticks) {

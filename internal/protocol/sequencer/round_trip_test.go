@@ -1,7 +1,6 @@
 package sequencer
 
 import (
-	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -16,10 +15,6 @@ const ticksPerSecond = 1000 / clock.MillisecondsPerTick
 type modelLoad struct {
 	offeredPerTick, writesPerCall, appliedPerTick int
 	delay                                         clock.Ticks
-	// meanJitter is the mean of a random delay of each entry that does not depend on the load, and that later entries wait for.
-	meanJitter clock.Ticks
-	// isShared adds the writes of a second caller.
-	isShared bool
 }
 
 // runLoad returns the writes a second, the longest wait of an entry behind earlier ones, and the longest queue, after 8 s of load.
@@ -28,7 +23,6 @@ func (l modelLoad) runLoad() (rate int, maxWait clock.Ticks, maxQueuedCount int)
 	const entriesPerTick = 3
 	s, callNumber, workEnd, sequencedCount := New(estimateNoSteps), uint64(0), 0, 0
 	var appliedTimes []clock.Ticks
-	random, lastAppliedAt := rand.New(rand.NewPCG(1, 1)), clock.Ticks(0)
 	countApplied := func(now clock.Ticks) uint64 {
 		count, _ := slices.BinarySearch(appliedTimes, now+1)
 		return uint64(count)
@@ -39,9 +33,6 @@ func (l modelLoad) runLoad() (rate int, maxWait clock.Ticks, maxQueuedCount int)
 			callNumber++
 			s.AdmitProposal(newProposal("caller", callNumber, grantWrite, l.writesPerCall))
 		}
-		if callNumber++; l.isShared && now >= loadStart {
-			s.AdmitProposal(newProposal("other", callNumber, grantWrite, 1))
-		}
 		for count := 0; count < entriesPerTick && s.IsEntryDue(now); count++ {
 			entry, writeCount := &wire.LogEntry{Clock: &wire.ClockRecord{}}, 0
 			s.FillEntry(now, entry, true)
@@ -49,8 +40,7 @@ func (l modelLoad) runLoad() (rate int, maxWait clock.Ticks, maxQueuedCount int)
 				writeCount += len(proposal.Writes)
 			}
 			workEnd = max(workEnd, int(now)*l.appliedPerTick) + writeCount
-			lastAppliedAt = max(lastAppliedAt, clock.Ticks(workEnd/l.appliedPerTick)+l.delay+clock.Ticks(float64(l.meanJitter)*random.ExpFloat64()))
-			appliedTimes = append(appliedTimes, lastAppliedAt)
+			appliedTimes = append(appliedTimes, clock.Ticks(workEnd/l.appliedPerTick)+l.delay)
 			s.ObserveAppended(now, uint64(len(appliedTimes)))
 			if now >= measurementStart {
 				maxQueuedCount = max(maxQueuedCount, s.ordinary.weight)
@@ -99,26 +89,6 @@ func TestBatchesThatNeverFillTheirQueueAreNotShed(t *testing.T) {
 		s.ObserveProgress(clock.Ticks(callNumber)*shedDelay, 0, nil)
 		if !s.AdmitProposal(newProposal("loader", callNumber, grantWrite, 1000)) {
 			t.Fatalf("batch %d was refused below the limit of %d writes", callNumber, maxCallerWeight)
-		}
-	}
-}
-
-func TestJitterOfDistantReplicasDoesNotLimitTheRate(t *testing.T) {
-	for _, meanJitter := range []clock.Ticks{25 / clock.MillisecondsPerTick, 50 / clock.MillisecondsPerTick, 75 / clock.MillisecondsPerTick} {
-		for name, load := range map[string]modelLoad{
-			"batches":                  {offeredPerTick: 2000, writesPerCall: 1000, appliedPerTick: 1500},
-			"batches on slow replicas": {offeredPerTick: 1000, writesPerCall: 1000, appliedPerTick: 250},
-			"grouped single writes":    {offeredPerTick: 625, writesPerCall: 25, appliedPerTick: 1250},
-		} {
-			load.delay, load.meanJitter, load.isShared = 200/clock.MillisecondsPerTick, meanJitter, true
-			rate, maxWait, _ := load.runLoad()
-			t.Logf("%s with a jitter of %v ticks: %d writes/s and a wait of %d ticks", name, meanJitter, rate, maxWait)
-			if expected := min(load.offeredPerTick, load.appliedPerTick) * int(ticksPerSecond); rate < expected*8/10 {
-				t.Errorf("the rate is %d, expected %d", rate, expected)
-			}
-			if maxWait > 2*maxQueueDelay {
-				t.Errorf("an entry waits for %d ticks, expected at most %d", maxWait, 2*maxQueueDelay)
-			}
 		}
 	}
 }
