@@ -30,6 +30,7 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [The SDK resent an addition after its refused removal](batch-resends-past-refused-removal.md)
 - [A batch of removals that matched nothing took a quorum round for each line](batch-searches-subjects-in-turn.md)
 - [`batch --json` withheld the IDs that a retry needs](batch-withholds-operation-ids.md)
+- [BBR stalled the connections between distant replicas](bbr-stalls-peer-connections.md)
 - [A blocked HTTP/1.0 download that was cut off looked complete](blocked-download-looks-complete.md)
 - [One broken link of the first voter prevented every cold start](broken-link-prevents-cold-start.md)
 - [A request for one part of a bundle got another part's actions](bundle-part-gets-other-actions.md)

@@ -36,7 +36,10 @@ machines that appears to have left up to 12.5 connections per host instead of 7,
 
 **Standbys.** A client replaced each unreachable standby by another replica of that site, and kept redialing all of them every 2 s. After the loss and return of a site,
 each of its replicas would have had 33,000 remote connections instead of 8,300. While its own site works, a client now dials at most two replicas of another site, every 10 s.
-That does not cover the clients of a site that is cut off, as [separate machines showed](../measurements/global-on-separate-machines.md#the-loss-of-the-busiest-site).
+
+The clients of a site that is cut off still dial every replica, because any of them could be the one that works. They [kept all those connections](../measurements/global-on-separate-machines.md#the-loss-of-the-busiest-site).
+Now the first answer from a site cancels the attempts at all but one other of its replicas, and a client whose own site works closes all standbys of a site but one.
+I first kept a random one. After a restart of one of two replicas, that left it a quarter of the standbys in a test with 40 clients. Keeping the oldest restores the initial, even distribution.
 
 ## Connections
 

@@ -100,8 +100,8 @@ In a run of `grantd bench` at those round trips, while other programs used the s
 On twelve separate machines at those round trips, the cluster completed 11,260 single writes/s and loaded 17,000 grants/s, while its leader used two of eight cores. The pacer compares each entry's delay with a base delay that is close to the lowest one.
 The slowest of twelve distant replicas exceeds that by more than the allowed 50 ms without any queue, so the window could not grow. That is my explanation, and the model reproduces it.
 
-From a base delay of 125 ms on, the pacer now follows the lowest delay of the last 200 ms at most, and allows a longer queue, up to 175 ms. Nearer clusters are unchanged.
-`TestJitterOfDistantReplicasDoesNotLimitTheRate` adds an exponential jitter to a delay of 200 ms. Each cell has the writes/s before and afterwards.
+Commit 17f5b639 added a filter, **which is removed again**. From a base delay of 125 ms on, the pacer followed the lowest delay of the last 200 ms at most, and allowed a longer queue, up to 175 ms.
+The model adds an exponential jitter to a delay of 200 ms. Each cell has the writes/s before and afterwards.
 
 | Mean jitter | Batches, with a capacity of 60,000/s | 25,000 single writes/s |
 |---|---|---|
@@ -112,7 +112,18 @@ From a base delay of 125 ms on, the pacer now follows the lowest delay of the la
 A filter of 100 ms reached only 36,800 in the last row. A filter and a queue without their bounds let an entry wait for 600 ms at a delay of 400 ms.
 With five replicas and the load on five cores, one run each loaded 20,300 grants/s before and 26,900 afterwards. **The median revoke beside that load rose from 435 to 645 ms.**
 
-**On the separate machines this gained nothing:** a second run completed 11,170 single writes/s. One replica there had three cores stolen and lagged, so it may have set the pace. The limit on those machines is not explained.
+A second run on the separate machines completed 11,170 single writes/s, which I first took for no gain. That is the offered rate, so the run could not show one.
+
+With [BBR's stalls](../bugs/bbr-stalls-peer-connections.md) removed, the two pacers alternated on twelve replicas. Each loaded 400,000 grants, while another generator sent 300 writes/s and 200 checks/s for 15 s.
+
+| Pacer | Grants/s | Revoke p99, ms | Late checks of 8,300 |
+|---|---|---|---|
+| With the filter | 29,200; 13,500; 32,500 | 893; 1,040; 1,032 | 26; 76; 313 |
+| **Without it** | 11,900; 14,900; 11,200 | 614; 479; 827 | 24; 8; 34 |
+
+The filter does double a load's rate, but only by a longer queue in front of every revoke. It also ignores the first 200 ms of a real backlog, so at
+[10,000 single writes/s](../measurements/global-on-separate-machines.md#congestion-control-and-pacer) slow replicas lost their leases. Checks and revokes matter more than a load's duration, so the filter was removed.
+`TestKnownIssueJitterOfDistantReplicasShrinksTheWindow` keeps the model's case.
 
 ## Batches beyond the capacity
 

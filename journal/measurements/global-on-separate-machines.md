@@ -92,3 +92,7 @@ I first took 11,250 writes/s for the cluster's limit. It is the mean offered rat
 Why do replicas lose their leases at 10,000 writes/s? The logs of the runs above show that both voters of site c lost the leader for a round trip or more every 10 to 25 s, at any load.
 That is the period at which BBR, the default congestion control of these machines, limits a connection to four packets. The delay proxy ends TCP on loopback, and this kernel has no `netem`,
 so only separate machines show how TCP behaves at these distances. The same cluster compares BBR, CUBIC and Reno, and the pacer with and without its jitter filter.
+
+## Congestion control and pacer
+
+The comparison is in progress.

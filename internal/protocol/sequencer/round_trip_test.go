@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -15,6 +16,10 @@ const ticksPerSecond = 1000 / clock.MillisecondsPerTick
 type modelLoad struct {
 	offeredPerTick, writesPerCall, appliedPerTick int
 	delay                                         clock.Ticks
+	// meanJitter is the mean of a random delay of each entry that does not depend on the load, and that later entries wait for.
+	meanJitter clock.Ticks
+	// isShared adds the writes of a second caller.
+	isShared bool
 }
 
 // runLoad returns the writes a second, the longest wait of an entry behind earlier ones, and the longest queue, after 8 s of load.
@@ -23,6 +28,7 @@ func (l modelLoad) runLoad() (rate int, maxWait clock.Ticks, maxQueuedCount int)
 	const entriesPerTick = 3
 	s, callNumber, workEnd, sequencedCount := New(estimateNoSteps), uint64(0), 0, 0
 	var appliedTimes []clock.Ticks
+	random, lastAppliedAt := rand.New(rand.NewPCG(1, 1)), clock.Ticks(0)
 	countApplied := func(now clock.Ticks) uint64 {
 		count, _ := slices.BinarySearch(appliedTimes, now+1)
 		return uint64(count)
@@ -33,6 +39,9 @@ func (l modelLoad) runLoad() (rate int, maxWait clock.Ticks, maxQueuedCount int)
 			callNumber++
 			s.AdmitProposal(newProposal("caller", callNumber, grantWrite, l.writesPerCall))
 		}
+		if callNumber++; l.isShared && now >= loadStart {
+			s.AdmitProposal(newProposal("other", callNumber, grantWrite, 1))
+		}
 		for count := 0; count < entriesPerTick && s.IsEntryDue(now); count++ {
 			entry, writeCount := &wire.LogEntry{Clock: &wire.ClockRecord{}}, 0
 			s.FillEntry(now, entry, true)
@@ -40,7 +49,8 @@ func (l modelLoad) runLoad() (rate int, maxWait clock.Ticks, maxQueuedCount int)
 				writeCount += len(proposal.Writes)
 			}
 			workEnd = max(workEnd, int(now)*l.appliedPerTick) + writeCount
-			appliedTimes = append(appliedTimes, clock.Ticks(workEnd/l.appliedPerTick)+l.delay)
+			lastAppliedAt = max(lastAppliedAt, clock.Ticks(workEnd/l.appliedPerTick)+l.delay+clock.Ticks(float64(l.meanJitter)*random.ExpFloat64()))
+			appliedTimes = append(appliedTimes, lastAppliedAt)
 			s.ObserveAppended(now, uint64(len(appliedTimes)))
 			if now >= measurementStart {
 				maxQueuedCount = max(maxQueuedCount, s.ordinary.weight)
