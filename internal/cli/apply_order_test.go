@@ -10,7 +10,6 @@ import (
 	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
-	"polaris.example/grantd/client"
 	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/ops/importer"
 	"polaris.example/grantd/internal/ops/manifest"
@@ -48,9 +47,7 @@ func (w *observingWriter) BatchWrite(ctx context.Context, request *pb.BatchWrite
 
 // planFile returns the plan of content with --prune.
 func (f *applyFixture) planFile(content string) *manifest.Plan {
-	connection, err := client.New(client.Config{Endpoints: []client.Endpoint{{Address: f.address}}, Plaintext: true})
-	testutil.RequireNoError(f, err)
-	defer connection.Close()
+	connection := f.connectAs("")
 	file, err := manifest.ParseFile(strings.NewReader(content), new(importer.Format).ParseTime)
 	testutil.RequireNoError(f, err)
 	state, err := manifest.ReadState(f.Context(), connection, file.Owner, file.Items)
@@ -106,11 +103,7 @@ func TestDenyRuleOutlastsTheAccessOfARemovedRequester(t *testing.T) {
 	f := newApplyFixture(t)
 	const format = "owner: x\ndefault_ttl: 1d\nentitlements: [{name: e, resource: a, actions: read, requesters: {subjects: [%s]}}]\n"
 	f.applyFile(fmt.Sprintf(format, "u0"), "")
-	requester, err := client.New(client.Config{Endpoints: []client.Endpoint{{Address: f.address}}, Plaintext: true,
-		GetToken: func(context.Context) (string, error) { return "subject=u0", nil }})
-	testutil.RequireNoError(t, err)
-	defer requester.Close()
-	_, err = requester.RequestAccess(t.Context(), &pb.RequestAccessRequest{Entitlement: "e", Justification: "a test"})
+	_, err := f.connectAs("u0").RequestAccess(t.Context(), &pb.RequestAccessRequest{Entitlement: "e", Justification: "a test"})
 	testutil.RequireNoError(t, err)
 	f.runCommands("check u0 read a")
 	f.applyFile(fmt.Sprintf(format, "u0")+"deny_rules: [{name: rule, resource: a, actions: read}]\n", "")

@@ -15,16 +15,13 @@ import (
 
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/types/known/structpb"
-	"google.golang.org/protobuf/types/known/timestamppb"
 
-	pb "polaris.example/grantd/api/grantdv1"
-	"polaris.example/grantd/client"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/server/decisionlog"
 )
 
-// unknownDelegator stands for the part of a delegation chain that the caller cannot read, or that the audit log no longer has.
-const unknownDelegator = "(unknown)"
+// decisionBatchSize is the number of lines that share their searches of the audit log.
+const decisionBatchSize = 200_000
 
 // decisionFilter selects lines of a decision log. Zero fields match everything.
 type decisionFilter struct {
@@ -39,6 +36,29 @@ func (f *decisionFilter) matchesLine(line *decisionlog.Line) bool {
 		(f.end.timestamp == nil || decidedAt.Before(f.end.timestamp.AsTime()))
 	return isInPeriod && strings.Contains(line.TraceID, f.traceID) &&
 		(f.resource == "" || model.NewPattern(f.resource).Covers(model.Pattern{Text: line.Resource}))
+}
+
+// walkBatches groups the lines that match f. An error ends the sequence, and comes with the lines before it.
+func (f *decisionFilter) walkBatches(lines iter.Seq2[*decisionlog.Line, error]) iter.Seq2[[]*decisionlog.Line, error] {
+	return func(yield func([]*decisionlog.Line, error) bool) {
+		var batch []*decisionlog.Line
+		for line, err := range lines {
+			if err != nil {
+				yield(batch, err)
+				return
+			}
+			if f.matchesLine(line) {
+				batch = append(batch, line)
+			}
+			if len(batch) == decisionBatchSize {
+				if !yield(batch, nil) {
+					return
+				}
+				batch = nil
+			}
+		}
+		yield(batch, nil)
+	}
 }
 
 func newAuditDecisionsCommand() *cobra.Command {
@@ -60,20 +80,20 @@ func newAuditDecisionsCommand() *cobra.Command {
 		}
 		finder := &delegatorFinder{client: s.client, linksByGrantID: map[string]delegationLink{}}
 		decisions := func(yield func(*structpb.Struct, error) bool) {
-			for line, err := range walkDecisionLines(command, flags.Args()) {
-				var delegators []string
-				if err == nil && !filter.matchesLine(line) {
-					continue
-				} else if err == nil {
-					delegators, err = finder.listDelegators(ctx, line)
+			for lines, err := range filter.walkBatches(walkDecisionLines(command, flags.Args())) {
+				if fetchErr := finder.fetchChains(ctx, lines); fetchErr != nil {
+					yield(nil, fetchErr)
+					return
+				}
+				for _, line := range lines {
+					delegators := finder.listDelegators(line)
+					isMatch := filter.subject == "" || filter.subject == line.Subject || slices.Contains(delegators, filter.subject)
+					if isMatch && !yield(describeDecision(line, delegators)) {
+						return
+					}
 				}
 				if err != nil {
 					yield(nil, err)
-					return
-				}
-				isMatch := filter.subject == "" || filter.subject == line.Subject || slices.Contains(delegators, filter.subject)
-				if isMatch && !yield(describeDecision(line, delegators)) {
-					return
 				}
 			}
 		}
@@ -140,59 +160,4 @@ func walkDecisionFile(command *cobra.Command, path string, yield func(*decisionl
 		}
 	}
 	return scanner.Err() == nil || yield(nil, fmt.Errorf("read %q: %w", path, scanner.Err()))
-}
-
-// delegationLink is who created a grant, and from which. The zero value is that of an unknown grant.
-type delegationLink struct{ issuer, parentGrantID string }
-
-// delegatorFinder follows grants to their roots.
-type delegatorFinder struct {
-	client         *client.Client
-	linksByGrantID map[string]delegationLink
-	hasUnknown     bool
-}
-
-// listDelegators returns the subjects that passed the grant of line on, starting with the holder of its root.
-func (f *delegatorFinder) listDelegators(ctx context.Context, line *decisionlog.Line) (delegators []string, err error) {
-	for id := line.GrantID; id != ""; {
-		link, isCached := f.linksByGrantID[id]
-		if !isCached {
-			if link, err = f.fetchLink(ctx, id, line); err != nil {
-				return nil, err
-			}
-			f.linksByGrantID[id] = link
-		}
-		if id = link.parentGrantID; link.issuer == "" {
-			delegators, f.hasUnknown = slices.Insert(delegators, 0, unknownDelegator), true
-		} else if id != "" {
-			delegators = slices.Insert(delegators, 0, link.issuer)
-		}
-	}
-	return delegators, nil
-}
-
-// fetchLink searches the audit log for a grant that has left the state. Every grant of the chain covers the resource of line.
-func (f *delegatorFinder) fetchLink(ctx context.Context, id string, line *decisionlog.Line) (delegationLink, error) {
-	if response, err := f.client.GetGrant(ctx, &pb.GetGrantRequest{GrantId: id}); err == nil {
-		return delegationLink{response.Grant.GetIssuer(), response.Grant.GetParentGrantId()}, nil
-	}
-	query := &pb.QueryAuditRequest{Resource: line.Resource, PageSize: listPageSize}
-	if latest, err := time.Parse(time.RFC3339Nano, line.Latest); err == nil {
-		query.EndTime = timestamppb.New(latest.Add(time.Nanosecond))
-	}
-	for hasMore := true; hasMore; hasMore = query.PageToken != "" {
-		page, err := f.client.QueryAudit(ctx, query)
-		if err != nil {
-			return delegationLink{}, err
-		}
-		for _, match := range page.GetMatches() {
-			for _, change := range append(match.GetEvent().GetAdditionalChanges(), match.GetEvent().GetChange()) {
-				if change.GetGrantId() == id && change.Kind == pb.Change_GRANT_CREATED {
-					return delegationLink{match.GetCaller().GetSubject(), change.ParentGrantId}, nil
-				}
-			}
-		}
-		query.PageToken = page.GetNextPageToken()
-	}
-	return delegationLink{}, nil
 }

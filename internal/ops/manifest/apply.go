@@ -38,6 +38,9 @@ func (p *Plan) CountWrites() (writeCount int) {
 	return writeCount
 }
 
+// RemovesFirst reports whether p ends an object before it creates the replacement, so that a refused write can leave neither.
+func (p *Plan) RemovesFirst() bool { return len(p.writesByPhase[phaseClear]) > 0 }
+
 // Writer is a client of a cluster, or a state machine in memory.
 type Writer interface {
 	BatchWrite(context.Context, *pb.BatchWriteRequest) (*pb.BatchWriteResponse, error)

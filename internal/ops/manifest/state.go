@@ -130,13 +130,21 @@ func ReadItemState(ctx context.Context, c *client.Client, item Item, grantID str
 	})
 }
 
-// ReadDefinitions reads the groups, action sets and conditions, which is what NewTrialPlan needs.
-func ReadDefinitions(ctx context.Context, c *client.Client) (*State, error) {
+// ReadDefinitions reads what NewTrialPlan needs for an item whose plan removes first: the action sets, the conditions and its groups.
+func ReadDefinitions(ctx context.Context, c *client.Client, item Item) (*State, error) {
 	r := &stateReader{client: c, state: newState()}
-	return r.runReads(ctx, nil, r.readActionSets,
-		func(ctx context.Context) error { return r.readGroups(ctx, "") },
-		func(ctx context.Context) error { return r.readConditions(ctx, "") },
-	)
+	reads := []func(context.Context) error{r.readActionSets, func(ctx context.Context) error { return r.readConditions(ctx, "") }}
+	var groups []string
+	switch spec := item.Spec.(type) {
+	case *pb.AddMemberRequest:
+		groups = omitValues([]string{spec.Group, spec.MemberGroup}, []string{""})
+	case *pb.Entitlement:
+		groups = listStoredGroups(spec)
+	}
+	for _, group := range groups {
+		reads = append(reads, func(ctx context.Context) error { return r.readGroups(ctx, group) })
+	}
+	return r.runReads(ctx, nil, reads...)
 }
 
 func ignoreNotFound(err error) error {

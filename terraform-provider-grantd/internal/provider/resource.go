@@ -190,7 +190,7 @@ func (r *itemResource) ModifyPlan(ctx context.Context, request resource.ModifyPl
 // validateItem creates item in a state machine in memory.
 // An update can end the old object first, so it must not start if the new one is invalid.
 func (r *itemResource) validateItem(ctx context.Context, item manifest.Item) error {
-	definitions, err := manifest.ReadDefinitions(ctx, r.client)
+	definitions, err := manifest.ReadDefinitions(ctx, r.client, item)
 	if err != nil {
 		return err
 	}
@@ -208,7 +208,7 @@ func (r *itemResource) validateItem(ctx context.Context, item manifest.Item) err
 func (r *itemResource) Update(ctx context.Context, request resource.UpdateRequest, response *resource.UpdateResponse) {
 	id := getID(request.State.Raw)
 	c, err := r.compareItem(ctx, request.Plan.Raw, id)
-	if err == nil {
+	if err == nil && c.plan.RemovesFirst() {
 		err = r.validateItem(ctx, c.item)
 	}
 	if r.reportError(&response.Diagnostics, "update", err) {
