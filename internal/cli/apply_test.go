@@ -156,6 +156,7 @@ func TestRecreatedGroupHasNoneOfItsFormerAccess(t *testing.T) {
 	content := f.editExample("context.mfa == true", "context.mfa == true\n    required_groups: payments")
 	f.applyFile(content, "")
 	f.runCommands("group add-member payments user:mallory --ttl 1d", "grant --group payments read secrets --ttl 1d", "group delete payments")
+	f.expectCommand(2, "owner: other\ngroups: [{name: payments}]", "apply - --take-ownership", "entitlement payments-db still names it")
 	f.applyFile(content, "", "reuses the name of a deleted group", "-/+ entitlement payments-db", "payments (deleted) -> payments")
 	f.runCommands(`check user:alice write ledger/a --context {"mfa":true}`)
 	f.expectDenied("user:mallory read services/payments/test", "user:alice read secrets")

@@ -2,7 +2,6 @@ package manifest
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -139,9 +138,8 @@ func (p *planner) planNameReuse(change *Change, name string) {
 	for _, membership := range p.state.formerMembersByGroup[name] {
 		p.addMemberRemoval(phaseClear, change, membership, "")
 	}
-	for _, key := range slices.Sorted(maps.Keys(p.state.recordsByKey)) {
-		entitlement, _ := p.state.recordsByKey[key][0].Spec.(*pb.Entitlement)
-		if slices.Contains(listStoredGroups(entitlement), name) && len(p.itemsByKey[key]) == 0 && (!p.Prune || !p.isUndeclared(key)) {
+	for _, key := range slices.Compact(slices.Sorted(slices.Values(p.state.entitlementKeysByGroup[name]))) {
+		if len(p.itemsByKey[key]) == 0 && (!p.Prune || !p.isUndeclared(key)) {
 			p.errors.addError(change.Line, "%s was deleted, and %s still names it; update or revoke that first", change.Key, key)
 		}
 	}

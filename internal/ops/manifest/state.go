@@ -38,7 +38,9 @@ type State struct {
 	deletedKeys map[string]bool
 	// formerMembersByGroup has the unexpired memberships of those deleted groups that are declared.
 	formerMembersByGroup map[string][]*pb.Membership
-	suspendedSubjects    map[string]bool
+	// entitlementKeysByGroup has the entitlements that name each stored group.
+	entitlementKeysByGroup map[string][]string
+	suspendedSubjects      map[string]bool
 	// anyCaseSuspensions has, in lower case, the subjects whose suspension applies to all their spellings.
 	anyCaseSuspensions map[string]bool
 }
@@ -47,6 +49,7 @@ func newState() *State {
 	return &State{
 		recordsByKey: map[string][]Record{}, ownersByKey: map[string]string{}, deletedKeys: map[string]bool{},
 		formerMembersByGroup: map[string][]*pb.Membership{}, suspendedSubjects: map[string]bool{}, anyCaseSuspensions: map[string]bool{},
+		entitlementKeysByGroup: map[string][]string{},
 	}
 }
 
@@ -258,6 +261,9 @@ func (r *stateReader) readEntitlements(ctx context.Context, name string) error {
 		r.mutex.Lock()
 		for _, entitlement := range page.Entitlements {
 			r.state.addSpec(Entitlement, entitlement)
+			for _, group := range listStoredGroups(entitlement) {
+				r.state.entitlementKeysByGroup[group] = append(r.state.entitlementKeysByGroup[group], newNamedKey(Entitlement, entitlement.Name))
+			}
 		}
 		r.mutex.Unlock()
 		if request.PageToken = page.NextPageToken; request.PageToken == "" {
