@@ -86,6 +86,8 @@ func (m *raftMember) restoreTrust() {
 	for _, voter := range m.node.links.ListVoters() {
 		if covered.CoversAll || covered.LeaderID != 0 && voter == m.findNodeName(covered.LeaderID) {
 			m.node.links.RestoreTrust(voter, covered.Round, forgottenLeaseLifetime)
+		} else {
+			m.node.links.RestoreTrust(voter, covered.EarlierRound, forgottenLeaseLifetime)
 		}
 	}
 }

@@ -38,6 +38,8 @@ type CoveredRound struct {
 	LeaderID uint64
 	// CoversAll is true if every other voter can be trusted too.
 	CoversAll bool
+	// EarlierRound is a round before Round that covers all voters, or 0.
+	EarlierRound uint64
 }
 
 // AdvanceRound returns the highest covered round as of the previous call, because newer replies would hide that the log has grown.
@@ -58,7 +60,18 @@ func (c *Coverage) findRound(current *wire.Membership, appliedIndex uint64) Cove
 		rounds[raftID] = reply.Round
 	}
 	quorum := membership.NewQuorum(current)
-	result := CoveredRound{Round: quorum.GetMajorityValue(rounds)}
+	result := c.evaluateRound(current, quorum, quorum.GetMajorityValue(rounds), appliedIndex)
+	// The leader's log is the longest, so under steady writes its covered reply can always trail those of a majority.
+	round := c.covered[result.LeaderID].GetRound()
+	if round < result.Round && c.evaluateRound(current, quorum, round, appliedIndex).CoversAll {
+		result.EarlierRound = round
+	}
+	return result
+}
+
+// evaluateRound requires that a majority has covered replies to round or to later rounds.
+func (c *Coverage) evaluateRound(current *wire.Membership, quorum membership.Quorum, round, appliedIndex uint64) CoveredRound {
+	result := CoveredRound{Round: round}
 	var term uint64
 	var voterCount int
 	for raftID, reply := range c.covered {

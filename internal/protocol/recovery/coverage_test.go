@@ -56,3 +56,32 @@ func TestCoverageWaitsForAnEntryThatDefeatsEarlierCandidates(t *testing.T) {
 		}
 	}
 }
+
+// Under steady writes at distant sites, each round's reply of the leader is covered after those of a majority.
+func TestCoverageAdvancesWhileTheLeadersReplyTrails(t *testing.T) {
+	const leaderID = 1
+	current := &wire.Membership{}
+	for raftID := uint64(1); raftID <= 5; raftID++ {
+		current.Members = append(current.Members, &wire.Member{RaftId: raftID, Role: wire.Member_VOTER})
+	}
+	var coverage Coverage
+	observeReply := func(raftID, round, lastIndex uint64) {
+		coverage.ObserveReply(raftID, round, &wire.LeaseReply{LastIndex: lastIndex, Term: 1, LeaderRaftId: leaderID})
+	}
+	observeReply(leaderID, 1, 10)
+	for raftID := uint64(2); raftID <= 3; raftID++ {
+		observeReply(raftID, 2, 10)
+	}
+	observeReply(4, 3, 10)
+	coverage.AdvanceRound(current, 10)
+	// Four nodes have replied since round 1, but only three since round 2.
+	if covered := coverage.AdvanceRound(current, 11); covered != (CoveredRound{Round: 2, LeaderID: leaderID, EarlierRound: 1}) {
+		t.Errorf("%+v, expected round 2 for the leader and round 1 for the other voters", covered)
+	}
+	// The leader of a later term has not replied, so no round covers all voters.
+	coverage.ObserveReply(4, 4, &wire.LeaseReply{LastIndex: 10, Term: 2, LeaderRaftId: 5})
+	coverage.AdvanceRound(current, 11)
+	if covered := coverage.AdvanceRound(current, 11); covered.CoversAll || covered.EarlierRound != 0 {
+		t.Errorf("in term 2: %+v, expected no round for the other voters", covered)
+	}
+}
