@@ -22,6 +22,26 @@ machine was a shared 32-core AMD EPYC VM with a load average near 38, which expl
 The excess covers two delays, four loopback hops and the echo server. Each direction first owned a timer, which doubled
 the descriptors of a connection. Connections now share a pool and hold a timer only while they sleep.
 
+## Short delays
+
+With 1 ms between zones, the proxy's own error was a large part of a confirmed check. Each direction added two wake-ups to its delay: one to read the message, and one to deliver it.
+The delay now starts at the kernel's timestamp of the arrival (`SO_TIMESTAMPNS`), which removes the first. No message is delivered before its whole delay has passed.
+
+A client sent a message every 0.3 ms through a proxy with five cores, and changed between the variants every 100 ms. The client and its echo polled without sleeping.
+The table has the excess over a round trip of 1 ms, in one run of 12 s. A second run, at a much higher steal, also had the lowest p10 with both changes.
+
+| Variant | Lowest, µs | p10 | p50 | CPU, s |
+|---|---|---|---|---|
+| Before | 64 | 180 | 310 | 1.70 |
+| [Raw system calls](../measurements/cpu-per-check.md) | 78 | 127 | 280 | 1.26 |
+| The kernel's timestamps | 57 | 82 | 192 | 1.56 |
+| **Both** | 51 | 70 | 129 | 0.97 |
+| Both, on one Go processor. Not kept, because one core cannot carry three sites. | 51 | 69 | 103 | 0.66 |
+
+Three further runs of the first and the chosen variant had a p50 of 236, 239 and 251 µs against 85, 84 and 90, at under half the CPU.
+**This corrects the simulated network, and makes no replica faster.** Figures with `--zone-rtt` from before and after the change are not comparable.
+Waking early and spinning would remove the second wake-up. It was not built, because it would take an estimated one or two cores at 40,000 messages a second.
+
 ## Buffer
 
 A direction of a connection holds at most 8 MiB, which bounds throughput at 8 MiB per one-way delay: 224 MB/s at 37.5 ms.

@@ -15,6 +15,7 @@ import (
 	"sync"
 	"time"
 
+	"polaris.example/grantd/internal/base/rawsocket"
 	"polaris.example/grantd/internal/base/wait"
 )
 
@@ -129,8 +130,8 @@ func (p *Proxy) forwardConnection(ctx context.Context, client net.Conn) {
 	responses := p.startReading(ctx, server)
 
 	var directions sync.WaitGroup
-	directions.Go(func() { p.deliverChunks(ctx, requests, server) })
-	directions.Go(func() { p.deliverChunks(ctx, responses, client) })
+	directions.Go(func() { p.deliverChunks(ctx, requests, rawsocket.WrapConnection(server)) })
+	directions.Go(func() { p.deliverChunks(ctx, responses, rawsocket.WrapConnection(client)) })
 	directions.Wait()
 }
 
@@ -154,7 +155,13 @@ func (p *Proxy) deliverChunks(ctx context.Context, queue *delayQueue, destinatio
 			return
 		}
 		buffers, isLast := queue.takeDueChunks()
-		if _, err := buffers.WriteTo(destination); err != nil || isLast {
+		var err error
+		if len(buffers) == 1 {
+			_, err = destination.Write(buffers[0]) // Unlike WriteTo, this makes a raw system call.
+		} else {
+			_, err = buffers.WriteTo(destination)
+		}
+		if err != nil || isLast {
 			return
 		}
 	}

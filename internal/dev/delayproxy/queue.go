@@ -1,7 +1,6 @@
 package delayproxy
 
 import (
-	"io"
 	"net"
 	"sync"
 	"time"
@@ -35,7 +34,7 @@ type delayQueue struct {
 
 	mutex   sync.Mutex
 	changed sync.Cond
-	// chunks is in ascending order of due time, because the delay is constant.
+	// chunks is in the order of arrival, and so of due time, because the delay is constant.
 	chunks []chunk
 	// queuedBytes < maxQueuedBytes + maxSlabBytes + chunkOverheadBytes.
 	queuedBytes int
@@ -49,20 +48,18 @@ func newDelayQueue(delay time.Duration) *delayQueue {
 }
 
 // fillFromSource queues source until it ends or fails.
-func (q *delayQueue) fillFromSource(source io.Reader) {
+func (q *delayQueue) fillFromSource(source net.Conn) {
 	defer close(q.ended)
 	slabBytes := minSlabBytes
 	var slab []byte
-	for {
+	reader, err := newArrivalReader(source)
+	for err == nil {
 		if len(slab) < minReadBytes {
 			slab = make([]byte, slabBytes)
 		}
-		byteCount, err := source.Read(slab)
-		if byteCount > 0 && !q.appendChunk(slab[:byteCount]) {
-			return
-		}
-		if err != nil {
-			q.appendChunk(nil)
+		var byteCount int
+		var arrivedAt time.Time
+		if byteCount, arrivedAt, err = reader.readData(slab); err == nil && !q.appendChunk(slab[:byteCount], arrivedAt) {
 			return
 		}
 		if byteCount == slabBytes {
@@ -70,11 +67,12 @@ func (q *delayQueue) fillFromSource(source io.Reader) {
 		}
 		slab = slab[byteCount:]
 	}
+	q.appendChunk(nil, time.Now())
 }
 
 // appendChunk queues data and waits for free space. It returns false after discardChunks.
-func (q *delayQueue) appendChunk(data []byte) bool {
-	due := time.Now().Add(q.delay)
+func (q *delayQueue) appendChunk(data []byte, arrivedAt time.Time) bool {
+	due := arrivedAt.Add(q.delay)
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.chunks = append(q.chunks, chunk{data: data, due: due})

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -80,7 +81,11 @@ func (t preciseTimer) sleepUntil(deadline time.Time) error {
 		if remaining <= 0 {
 			return true
 		}
-		setError = unix.TimerfdSettime(int(descriptor), 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(remaining.Nanoseconds())}, nil)
+		expiry := unix.ItimerSpec{Value: unix.NsecToTimespec(remaining.Nanoseconds())}
+		// Package rawsocket explains why the call is raw.
+		if _, _, errno := unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, descriptor, 0, uintptr(unsafe.Pointer(&expiry)), 0, 0, 0); errno != 0 {
+			setError = errno
+		}
 		return setError != nil
 	})
 	return errors.Join(err, setError)
