@@ -48,6 +48,30 @@ The SDK's figures follow the generator's lateness, and establish no gain. In the
 The delay proxy takes 0.6 cores for one site at 6,000 checks/s, so three sites at full load need more than the two cores that it had. With a core of its own the p50 was 1.63 ms,
 of which the round trip took 1.38, and the median p99 of 250 ms was 2.3. On a saturated core the p50 was 5.3 ms. The benchmark now gives it five cores.
 
+The p50 of 2.2 ms on a quiet machine was still 0.7 ms above the expected 1.5. A client's hop has no delay, and no check waits for the previous round to end. The parts are these:
+
+| Part | ms | Source |
+|---|---|---|
+| The configured round trip | 1.0 | |
+| The proxy's four wake-ups, and those of the two check processes | 0.5 to 1.0 | The smoothed round trip in `status` was 1.5 to 2.0 ms. |
+| The wait for the next round, which starts every 0.3 ms | About 0.15 | Calculated |
+| A check under a lease | 0.2 | [The run of five `continuous` voters](confirmation.md#cost) |
+
+[A more precise proxy](delay-proxy.md#short-delays) removes two of the wake-ups. The runs below alternated, with 8,000 checks/s at site a for 9 s, 2,000 grants in memory-backed files,
+one core for each check process of that site and two for the proxy. The cluster and the generator had a raised priority on a busy machine. The replicas' check path was the same.
+
+| Proxy | p50, ms | p99, ms | Generator's p99 lateness, ms | Proxy's cores |
+|---|---|---|---|---|
+| Before | 1.84, 1.79, 1.74 | 5.1, 4.6, 3.6 | 0.90, 0.79, 0.38 | 0.88, 0.89, 0.92 |
+| After | 1.60, 1.66, 1.54 | 2.6, 4.5, 3.2 | 0.30, 0.82, 0.22 | 0.76, 0.78, 0.74 |
+
+The p50 fell by 0.2 ms. The p99 follows the generator's lateness, so the target of 3 ms is not shown.
+
+## What is left in the check process
+
+A profile at 6,667 checks/s for each replica, without a proxy in the site, found nothing small to remove. System calls took 58%, of which sends were 29 points and polls 18.
+Both attempts at a check took 6.5% together. The write that wakes a lent loop from its own thread took 0.9%, which is below the spread of the runs, so it stays.
+
 ## JSON
 
 The failures did not recur at 5,000 checks/s, which was all that the generator could send. A client of HTTP/1.1 opens a connection for each call that overlaps another.

@@ -87,6 +87,17 @@ Without the added costs the generator was saturated again, 100 to 230 ms late at
 Unary gRPC had 114% and 145% in one run with each rank, and recovered in 1.1 and 0.1 s. Those shares are high because the search for the capacity ended too low.
 The SDK's generator was 1.8 s late at its median, so its run is void. `polaris-vm` was not measured.
 
+## Why an early refusal cannot meet the targets for JSON
+
+This section is a calculation, and no variant was built. Let C be the capacity in checks a second. The benchmark's clients queue calls in arrival order for 3 s, and have one call on each connection.
+
+- **Goodput.** To keep every connection current at 3C, a replica that answers 0.9C must refuse 2.1C with the remaining tenth of its time. A refusal may thus cost 5% of an answer.
+  But it needs the same receive, decryption, encryption and send, which are [over two thirds](event-loops.md#the-roofline) of a check.
+- **Recovery.** In the last 3 s of the peak 9C calls arrive, and at most 3C are answered. The clients therefore hold 6C calls that have not expired, ahead of any new one.
+  Those calls expire over the next 3 s. By then the unserved two thirds of the hosts have queued another C, which drains at 0.5C a second. That predicts about 4.8 s, and the runs above had 4.2 to 4.9.
+
+The recovery thus follows from the clients' queue and timeout, even without any handshake. Only the part of the goodput that handshakes take could be regained, and the table above has those attempts.
+
 ## Other measurements
 
 The loaded replica had one core of an 8-core VM.
