@@ -83,6 +83,8 @@ func (v *View) getProof(batch *Batch, now clock.Reading) (freshness.Proof, *apie
 		return freshness.Proof{}, nil
 	}
 	interval, failure := v.Estimate.GetInterval(now, unobserved, v.Floor)
+	// After a freeze, a narrowed interval bounds only the time at which the caller sent the check.
+	present := interval
 	switch {
 	case failure != nil && unobserved > 0:
 		// The caller's clock alone invalidated the interval. A round does not depend on that clock.
@@ -102,7 +104,7 @@ func (v *View) getProof(batch *Batch, now clock.Reading) (freshness.Proof, *apie
 	} else if kind == freshness.QuorumRound && v.MayFreeze && !batch.hasQuorumCheck() {
 		// A delayed round has an upper bound far ahead. The retained evidence bounds the present time unless this machine has
 		// been frozen, and the round bounds the time of the arrival in any case, so the higher of the two lies after the arrival.
-		arrivedBy := batch.Wait.arrival.getLatestTime(v.Estimate.GetReportedLatest(interval, now), now)
+		arrivedBy := batch.Wait.arrival.getLatestTime(v.Estimate.GetReportedLatest(present, now), now)
 		interval.Latest = min(interval.Latest, max(arrivedBy, v.narrowOwnInterval(interval, now).Latest))
 	}
 	return freshness.Proof{
