@@ -49,7 +49,7 @@ func (d *recoveryDriver) canReplaceRaftID(m *raftMember) bool {
 		// The three voters that HasMissedTime requires are a quorum of five, and no quorum needs a check replica.
 		return true
 	}
-	hasRunMore := func(voter *wire.Member) bool { return n.links.IsAhead(voter.Node) }
+	hasRunMore := func(voter *wire.Member) bool { return n.links.IsNearlyAhead(voter.Node) }
 	return membership.CountSpareVoters(m.Membership, hasRunMore) >= 0
 }
 

@@ -64,6 +64,12 @@ var sixVoterMutants = []mutant{
 		expectedFailure: `not waiting for the confirmation`,
 	},
 	{
+		name:            "frozen voter retires only if four links exceed the gap",
+		edits:           []edit{{"protocol/continuity/comparison.go", "minNearGap = MaxGap - maxAnchorError", "minNearGap = MaxGap"}},
+		scenario:        "TestFreezeOfAboutMaxGapDelaysNoRejoin",
+		expectedFailure: `c2 recovered \S+ after the thaw`,
+	},
+	{
 		name:            "promotion starts before the new voter is trusted",
 		edits:           []edit{{resizePath, "&& !l.advancePromotion(additions[0])", "&& false"}},
 		scenario:        "TestSiteLossDuringAPromotionStopsNoService",

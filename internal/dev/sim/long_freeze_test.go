@@ -99,6 +99,19 @@ func TestLongFreezesThatFollowEachRejoinCauseNoOutage(t *testing.T) {
 	})
 }
 
+// Whether a gap exceeds MaxGap on exactly three links depends on the phases of the heartbeats.
+func TestFreezeOfAboutMaxGapDelaysNoRejoin(t *testing.T) {
+	s := newFreezeScenario(t, 1)
+	frozen := s.getMachines("c2")
+	for excess := time.Duration(0); excess < 60*time.Millisecond; excess += 5 * time.Millisecond {
+		s.freezeAndThaw(frozen, continuity.MaxGap+excess)
+		if elapsed := s.measureRecovery(frozen); elapsed > maxRejoinDuration {
+			t.Fatalf("c2 recovered %v after the thaw, expected at most %v", elapsed, maxRejoinDuration)
+		}
+		s.runFor(2*time.Second + excess)
+	}
+}
+
 func TestThawedVoterReportsReadinessOnlyAfterItsRejoin(t *testing.T) {
 	for _, confirmerCount := range []int{0, 1} {
 		t.Run(fmt.Sprint(confirmerCount, " confirmers"), func(t *testing.T) {

@@ -14,6 +14,8 @@ const (
 	MaxGap = 5 * time.Second
 	// maxAnchorError bounds the transit time of the message that sets an anchor.
 	maxAnchorError = 500 * time.Millisecond
+	// minNearGap is the least that one link measures of a gap for which another link measures MaxGap.
+	minNearGap = MaxGap - maxAnchorError
 	// maxLead limits the time that a voter adds to this node's measurement. It is below
 	// MaxGap, so that a voter with two fast timebases cannot make correct peers appear to be behind.
 	maxLead = MaxGap - 2*maxAnchorError
@@ -36,8 +38,8 @@ type comparison struct {
 	// behindCount is the number of increments since the last message that was not behind.
 	behindCount         int
 	measuredAtIncrement time.Duration
-	// aheadAt is when the peer's run time last exceeded this node's by MaxGap, or 0.
-	aheadAt clock.Ticks
+	// aheadAt is when the peer's run time last exceeded this node's by MaxGap, and nearlyAheadAt by minNearGap. Either can be 0.
+	aheadAt, nearlyAheadAt clock.Ticks
 	// isGapAccepted is true if this node has given up a Raft ID since the anchor.
 	isGapAccepted bool
 }
@@ -46,7 +48,7 @@ func (l *link) hasAnchor() bool { return l.State != Interrupted }
 
 func (l *link) setAnchor(header Header, now event) {
 	l.Anchor = anchor{Local: now.instant, PeerRunTime: header.RunTime}
-	l.comparison = comparison{aheadAt: l.aheadAt}
+	l.comparison = comparison{aheadAt: l.aheadAt, nearlyAheadAt: l.nearlyAheadAt}
 }
 
 func (t *Table) compareRunTime(l *link, header Header, now event) {
@@ -61,8 +63,10 @@ func (t *Table) compareRunTime(l *link, header Header, now event) {
 	if !t.isBehind(l) {
 		l.behindCount = 0
 	}
-	if peerRunTime-(now.RunTime-l.Anchor.Local.RunTime) > MaxGap && !l.isGapAccepted {
-		l.aheadAt = now.tick
+	if gap := peerRunTime - (now.RunTime - l.Anchor.Local.RunTime); gap > minNearGap && !l.isGapAccepted {
+		if l.nearlyAheadAt = now.tick; gap > MaxGap {
+			l.aheadAt = now.tick
+		}
 	}
 }
 

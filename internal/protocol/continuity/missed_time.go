@@ -49,10 +49,11 @@ func (t *Table) HasMissedTime() bool {
 	return aheadCount >= confirmingVoterCount || aheadCount > 0 && t.canEvaluateStep()
 }
 
-// IsAhead reports whether node is another voter that has run over MaxGap more than this node.
-func (t *Table) IsAhead(node string) bool {
+// IsNearlyAhead reports whether node is another voter that has run about MaxGap more than this node, or longer.
+// Each link measures from its own last heartbeat, so a gap of just over MaxGap exceeds it on only some links.
+func (t *Table) IsNearlyAhead(node string) bool {
 	l := t.links[node]
-	return l != nil && l.aheadAt != 0
+	return l != nil && l.nearlyAheadAt != 0
 }
 
 // canEvaluateStep reports whether confirmingVoterCount voters have answered since an unexplained step.
@@ -99,7 +100,7 @@ func (t *Table) ConfirmContinuity(sentRound uint64) {
 // AcceptMissedTime ends HasMissedTime, once the node has given up its Raft ID. The counters continue, so they can still prove a rollback.
 func (t *Table) AcceptMissedTime() {
 	for _, l := range t.voterLinks {
-		l.aheadAt, l.isGapAccepted = 0, true
+		l.aheadAt, l.nearlyAheadAt, l.isGapAccepted = 0, 0, true
 	}
 	t.step.isExplained = true
 }
@@ -113,13 +114,21 @@ func (t *Table) countVoters(matches func(*link) bool) (count int) {
 	return count
 }
 
+// expireAheadTick returns 0 once the node has had a quorum for aheadLifetime since aheadAt.
+func (t *Table) expireAheadTick(aheadAt clock.Ticks, hasQuorum bool) clock.Ticks {
+	switch {
+	case aheadAt != 0 && !hasQuorum:
+		return t.tick
+	case t.tick-aheadAt > aheadLifetime:
+		return 0
+	default:
+		return aheadAt
+	}
+}
+
 func (t *Table) evaluateMissedTime(hasQuorum bool) {
 	for _, l := range t.voterLinks {
-		if l.aheadAt != 0 && !hasQuorum {
-			l.aheadAt = t.tick
-		} else if t.tick-l.aheadAt > aheadLifetime {
-			l.aheadAt = 0
-		}
+		l.aheadAt, l.nearlyAheadAt = t.expireAheadTick(l.aheadAt, hasQuorum), t.expireAheadTick(l.nearlyAheadAt, hasQuorum)
 	}
 	if t.canExplainStep() && !t.HasMissedTime() {
 		t.step.isExplained = true
