@@ -75,6 +75,9 @@ func (r *Raft) observeLeadership() {
 		HeardAt:  r.replica.GetCluster().Now,
 		HasVoted: status.GetVote() != raft.None,
 	}
+	if vote := status.GetVote(); status.Lead == raft.None && vote != raft.None && vote != r.member.RaftID {
+		r.knownLeader.Candidate = r.findNodeName(vote)
+	}
 	r.leader = nil
 	if status.RaftState == raft.StateLeader {
 		r.leader = newLeader(r, synclease.NewAcknowledgements(r.lastIndex))

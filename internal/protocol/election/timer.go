@@ -73,6 +73,8 @@ type Leader struct {
 	HeardAt clock.Ticks
 	// HasVoted is true if the follower entered Term by voting in it.
 	HasVoted bool
+	// Candidate is the other node that got that vote, until Term has a leader.
+	Candidate string
 }
 
 // Action is what a follower must tell Raft.
@@ -92,19 +94,25 @@ type Timer struct {
 	// The campaign at campaignAt is void once a leader, or a term above term, is known.
 	campaignAt clock.Ticks
 	term       uint64
+	// predecessors are the live voters that campaign earlier.
+	predecessors []string
 }
 
 // Tick returns the follower's action at cluster.Now. leaderNode is the name of leader.
 func (t *Timer) Tick(cluster Cluster, leader Leader, leaderNode string) Action {
+	t.skipSilentPredecessors(cluster)
 	switch {
 	case leader.RaftID != raft.None && cluster.Now-leader.HeardAt >= LeaderTimeout:
-		t.campaignAt, t.term = cluster.Now+campaignDelay+cluster.getCampaignRank(leaderNode)*cluster.getCampaignSpacing(), leader.Term
+		t.scheduleCampaign(cluster, leaderNode, campaignDelay, leader.Term)
 		return ForgetLeader
+	case leader.Candidate != "" && leader.Term > t.term && cluster.getSilence(leader.Candidate) >= LeaderTimeout:
+		t.scheduleCampaign(cluster, leader.Candidate, campaignDelay, leader.Term)
+		return NoAction
 	case leader.RaftID == raft.None && t.campaignAt == cluster.Now && leader.Term <= t.term:
 		return Campaign
 	case leader.RaftID == raft.None && leader.Term > t.term && !leader.HasVoted && t.campaignAt != 0:
 		// A voter that followed the old leader longest has the lowest term, which fails its campaign, and a log that no other can beat.
-		t.campaignAt, t.term = max(t.campaignAt, cluster.Now+cluster.getCampaignSpacing()), leader.Term
+		t.campaignAt, t.term, t.predecessors = max(t.campaignAt, cluster.Now+cluster.getCampaignSpacing()), leader.Term, nil
 		return NoAction
 	default:
 		return NoAction
@@ -113,13 +121,27 @@ func (t *Timer) Tick(cluster Cluster, leader Leader, leaderNode string) Action {
 
 // ObserveLeaderExit returns the follower's action once the process of leader is known to have ended.
 func (t *Timer) ObserveLeaderExit(cluster Cluster, leader Leader, leaderNode string) Action {
-	rank := cluster.getCampaignRank(leaderNode)
-	if rank == 0 {
+	if len(cluster.listPredecessors(leaderNode)) == 0 {
 		return TakeOver
 	}
 	// A takeover raises the term even if it fails.
-	t.campaignAt, t.term = cluster.Now+rank*cluster.getCampaignSpacing(), leader.Term+1
+	t.scheduleCampaign(cluster, leaderNode, 0, leader.Term+1)
 	return ForgetLeader
+}
+
+// scheduleCampaign sets the campaign that follows the loss of lostNode, which is a leader or a candidate.
+func (t *Timer) scheduleCampaign(cluster Cluster, lostNode string, delay clock.Ticks, term uint64) {
+	t.predecessors, t.term = cluster.listPredecessors(lostNode), term
+	t.campaignAt = cluster.Now + delay + clock.Ticks(len(t.predecessors))*cluster.getCampaignSpacing()
+}
+
+// skipSilentPredecessors advances the campaign once a predecessor has failed too, as the second voter of a lost site does.
+func (t *Timer) skipSilentPredecessors(cluster Cluster) {
+	previousCount := len(t.predecessors)
+	t.predecessors = slices.DeleteFunc(t.predecessors, func(node string) bool { return cluster.getSilence(node) >= LeaderTimeout })
+	if len(t.predecessors) < previousCount {
+		t.campaignAt = min(t.campaignAt, cluster.Now+campaignDelay+clock.Ticks(len(t.predecessors))*cluster.getCampaignSpacing())
+	}
 }
 
 // GetLeaderTickCount returns by how many ticks a leader advances Raft's timer at Now. Without a majority it should
@@ -131,21 +153,22 @@ func (c Cluster) GetLeaderTickCount() int {
 	return 1
 }
 
-// getCampaignRank counts the live voters that campaign before this one. The best connected
+func (c Cluster) getSilence(node string) clock.Ticks { return c.Now - c.Peers.GetPeer(node).HeardAt }
+
+// listPredecessors returns the live voters that campaign before this one. The best connected
 // come first, and among them those in the lost leader's site, since they have its latest entries.
-func (c Cluster) getCampaignRank(leaderNode string) clock.Ticks {
+func (c Cluster) listPredecessors(leaderNode string) (names []string) {
 	voters := membership.SortByProximity(c.Nodes, leaderNode)
 	slices.SortStableFunc(voters, func(a, b *pb.Node) int {
 		return compareConnectivity(c.Peers.GetPeer(a.Name).LeaderCost, c.Peers.GetPeer(b.Name).LeaderCost)
 	})
-	var rank clock.Ticks
 	for _, node := range voters {
 		if node.Name == c.Self {
 			break
 		}
-		if c.hasVote(node) && c.Now-c.Peers.GetPeer(node.Name).HeardAt <= liveTimeout {
-			rank++
+		if c.hasVote(node) && c.getSilence(node.Name) <= liveTimeout {
+			names = append(names, node.Name)
 		}
 	}
-	return rank
+	return names
 }
