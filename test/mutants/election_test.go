@@ -40,6 +40,18 @@ var electionMutants = []mutant{
 		expectedFailure: `the write took`,
 	},
 	{
+		name:            "voters wait for a silent candidate",
+		edits:           []edit{{"protocol/election/timer.go", `leader.Candidate != ""`, "false"}},
+		scenario:        "TestVotersCampaignInOrderWhenTheirCandidateExits",
+		expectedFailure: `the write took`,
+	},
+	{
+		name:            "campaign waits for a silent predecessor",
+		edits:           []edit{{"protocol/election/timer.go", "len(t.predecessors) < previousCount", "previousCount < 0"}},
+		scenario:        "TestNoCampaignWaitsForAVoterThatFailedWithTheLeader",
+		expectedFailure: `the write took`,
+	},
+	{
 		name:            "campaign with a stale term is not repeated",
 		edits:           []edit{{"protocol/election/timer.go", "!leader.HasVoted", "false"}},
 		scenario:        "TestVoterWithAStaleTermCampaignsAgain",
