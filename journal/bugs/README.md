@@ -66,6 +66,7 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [No credential expired during a clock outage](credentials-outlive-clock-outage.md)
 - [A command's descendants outlive `SIGKILL` to both processes of `exec`](daemon-outlives-killed-exec.md)
 - [A data loss undid a node's move, and the cluster never served again](data-loss-undoes-node-move.md)
+- [The loss of a distant leader's site stalled writes for up to 5.6 s](dead-candidate-delays-election.md)
 - [The step of a dead witness stopped revokes](dead-witness-step.md)
 - [`saved_mark_beyond_restore` took full effect only at the second start](declaration-ignored-at-first-start.md)
 - [A delayed `node add` undid a replacement](delayed-node-add-undoes-replacement.md)
@@ -423,7 +424,7 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [A takeover ended thousands of one client's sessions](takeover-ends-many-sessions.md)
 - [Leaving one of two teams ends requested access](team-move-ends-requested-access.md)
 - [A candidate led one term twice, and an acknowledged revoke was lost](term-led-twice.md)
-- [Rolling freezes stopped six voters for 7 s (open)](thawed-voter-is-a-third-fault.md)
+- [Rolling freezes stopped six voters for 7 s](thawed-voter-is-a-third-fault.md)
 - [Three or more memory images serve their old state (open)](three-images-serve-old-state.md)
 - [Three witnesses agree on a wrong time (partly fixed)](three-wrong-witnesses.md)
 - [`UseTokenFile` discarded its token while the file was rewritten](token-file-rewrite-fails-calls.md)
