@@ -73,7 +73,7 @@ type Leader struct {
 	HeardAt clock.Ticks
 	// HasVoted is true if the follower entered Term by voting in it.
 	HasVoted bool
-	// Candidate is the other node that got that vote, until Term has a leader.
+	// Candidate is the other node that got that vote, until Term has a leader. It is empty among five voters.
 	Candidate string
 }
 
