@@ -148,3 +148,9 @@ and 27% only found the expiry buckets. The summary now lists those. These are p5
 
 The first two columns were taken 40 s after the load. While compactions are still behind, the p99 misses the target of 10 ms. Before this change, the large cases took 15-17 ms
 through gRPC on the shared 8-core machine. With `teams` at 3M grants and 22% of steal, their medians there are now 12 and 14 ms, and those of the usual cases 3 to 5 ms.
+
+## A window that cheap writes have grown
+
+The limit on unreleased bulk writes became twice the pacer's window, up to 100,000, for long round trips. A caller's first writes of a kind weigh 16 however cheap they are, so 2,000 of them grow the window.
+A search that the estimator abandons weighs 248 however long it is. A batch of such searches directly after the cheap one delayed a revoke by 4.8 to 6.7 s (four runs), against 1.8 and 3.8 s with the constant limit of 6,000.
+All runs had five nodes on four cores of an overloaded machine. The constant limit now applies again while a write of at least that weight is unreleased. With that, one run took 1.3 s.

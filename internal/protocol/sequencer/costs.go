@@ -42,6 +42,8 @@ type costTable struct {
 	pendingMembers        map[string]int
 	totalPendingStepCount int
 	maySearchMember       MemberSearchPredicate
+	// unboundedCount is the sum of windowEntry.unboundedCount for the unreleased entries.
+	unboundedCount int
 }
 
 func newCostTable(estimateSteps StepEstimator) costTable {

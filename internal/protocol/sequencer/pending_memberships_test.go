@@ -56,3 +56,39 @@ func TestSearchesAreWeighedByTheMembershipsOfOtherCallersThatTheyReach(t *testin
 		}
 	}
 }
+
+func TestWindowThatCheapWritesHaveGrownAdmitsFewUnboundedSearches(t *testing.T) {
+	s := New(func(_ state.CostKey, write *pb.Write) int {
+		if write.GetAddMember() != nil {
+			return maxPendingStepCount
+		}
+		return 0
+	})
+	s.pacer.window = maxWindowWeight
+	index := uint64(0)
+	fillWindow := func(subject string) (writeCount int) {
+		for s.IsEntryDue(0) {
+			index++
+			writeCount += appendEntry(s, index, &wire.ClockRecord{})[subject]
+		}
+		return writeCount
+	}
+	search := &pb.Write{Operation: &pb.Write_AddMember{AddMember: &pb.AddMemberRequest{Group: "team", MemberGroup: "team"}}}
+	const searchCount = 100
+	s.AdmitProposal(newProposal("noisy", 1, search, searchCount))
+	sequencedCount := fillWindow("noisy")
+	if limit := (baseWindowWeight + maxEntryWeight) / convertToWeight(maxPendingStepCount); sequencedCount > limit {
+		t.Fatalf("%d searches are unreleased, expected at most %d", sequencedCount, limit)
+	}
+	for s.ObserveProgress(0, index, nil); sequencedCount < searchCount; s.ObserveProgress(0, index, nil) {
+		sequencedCount += fillWindow("noisy")
+	}
+
+	const grantCount = 2 * baseWindowWeight
+	for number := range uint64(grantCount / 1000) {
+		s.AdmitProposal(newProposal("loader", 1000*(number+1), grantWrite, 1000))
+	}
+	if writeCount := fillWindow("loader"); writeCount != grantCount {
+		t.Fatalf("%d grants are unreleased after the last search was released, expected %d", writeCount, grantCount)
+	}
+}

@@ -224,7 +224,11 @@ func (q *callerQueue) dequeueTurn(
 		for ; q.offset < len(proposal.Writes) && weight < limit; q.offset++ {
 			write, remaining := proposal.Writes[q.offset], proposal.Writes[start:]
 			key := state.NewCostKey(q.flow.subject, remaining, q.offset-start)
-			weight += costs.estimateWeight(key, write)
+			writeWeight := costs.estimateWeight(key, write)
+			if weight += writeWeight; writeWeight >= convertToWeight(maxPendingStepCount) {
+				slot.unboundedCount++
+				costs.unboundedCount++
+			}
 			costs.addPendingMembership(key, write, slot)
 			// An expensive first write does not end the turn of its repeats, or each of them would have to search again.
 			if queuedWeight == 0 && len(remaining) > 1 && state.NewCostKey(q.flow.subject, remaining, 1).IsRepeat {

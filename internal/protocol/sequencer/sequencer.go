@@ -50,6 +50,8 @@ type windowEntry struct {
 	// completed lists the proposals whose last write is in this entry.
 	completed   []proposalKey
 	memberships []pendingSteps
+	// unboundedCount counts the writes whose weight may be far too low, because the estimator abandons long searches.
+	unboundedCount int
 }
 
 // windowPart is the writes of one flow in a windowEntry.
@@ -97,6 +99,10 @@ func (s *Sequencer) updateLimits(now clock.Ticks) {
 	s.ordinary.lightLimit, s.revocations.lightLimit = s.saturation.getLightLimit(), totalWindowFactor*baseWindowWeight
 	unreleasedLimit := max(baseWindowWeight, 2*int(s.pacer.window))
 	s.ordinary.totalLimit, s.revocations.totalLimit = totalWindowFactor*unreleasedLimit, totalWindowFactor*unreleasedLimit
+	// Cheap writes can have grown the window, and replicas would take seconds for as much weight of unbounded searches.
+	if s.costs.unboundedCount > 0 {
+		unreleasedLimit = baseWindowWeight
+	}
 	budget := min(int(s.pacer.window)-s.pacer.weight, unreleasedLimit-s.ordinary.windowWeight)
 	if s.IsBulkLoad(now) {
 		budget = min(budget, int(s.pacer.window)/minEntriesPerWindow)
@@ -175,6 +181,7 @@ func (s *Sequencer) ObserveProgress(now clock.Ticks, releasedIndex uint64, repli
 	s.saturation.observeQueue(now, s.ordinary.getSingleBacklog())
 	for ; len(s.window) > 0 && s.window[0].index != 0 && s.window[0].index <= releasedIndex; s.window = s.window[1:] {
 		s.costs.releaseMemberships(&s.window[0])
+		s.costs.unboundedCount -= s.window[0].unboundedCount
 		for _, key := range s.window[0].completed {
 			delete(s.admitted, key)
 		}
