@@ -156,6 +156,7 @@ func TestLostRemoteSiteGetsFewHandshakes(t *testing.T) {
 }
 
 func TestFeedsSpreadAgainAfterAReplicaReturns(t *testing.T) {
+	testutil.SkipInQuickSuite(t)
 	runWithFakeTime(t, func(t *testing.T, cluster *fakeCluster) {
 		const clientCount = 40
 		replicas := cluster.addReplicas("a1", "a2")

@@ -66,6 +66,7 @@ func (f *applyFixture) applyAndObserve(content string) (allowedBits uint) {
 }
 
 func TestLargeApplyAllowsOnlyWhatTheOldOrTheNewFileAllows(t *testing.T) {
+	testutil.SkipInQuickSuite(t)
 	f, random := newApplyFixture(t), rand.New(rand.NewPCG(1, 0))
 	for round := range 100 {
 		content, _ := drawConfiguration(random)

@@ -20,6 +20,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/config"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/pki"
@@ -272,6 +273,7 @@ func TestListJSONJoinsAllPages(t *testing.T) {
 }
 
 func TestBatchCommand(t *testing.T) {
+	testutil.SkipInQuickSuite(t)
 	api := startFakeAPI(t)
 	const grantLine = `{"grant": {"subject": "alice", "ttl": "900s"}}` + "\r\n"
 	requireCommand(t, grantLine+`{"grant": {"subjct": "bob"}}`, []string{"batch"}, 2, "line 2", "subjct")

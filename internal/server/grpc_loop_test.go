@@ -235,6 +235,7 @@ func TestLoopDrainsAtShutdown(t *testing.T) {
 
 // Node.js uses nghttp2, which ends a connection at any violation of HPACK or flow control.
 func TestNodeClientAcrossHandOver(t *testing.T) {
+	testutil.SkipInQuickSuite(t)
 	if _, err := exec.LookPath("node"); err != nil {
 		t.Skip("node is not in PATH")
 	}

@@ -32,6 +32,7 @@ func (s *frameScript) announceMessage(path string, byteCount uint32) (streamID u
 }
 
 func TestInputAfterARequestIsBoundedWhileItsResponseWaits(t *testing.T) {
+	testutil.SkipInQuickSuite(t)
 	t.Parallel()
 	f := startFixture(t)
 	var connections []*frameClient

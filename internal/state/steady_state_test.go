@@ -31,6 +31,7 @@ func applyAsCallers(f *statetest.Fixture, callers []string, writes []*pb.Write) 
 
 // Each entry has 150 writes, so the work that an entry does regardless of its writes cannot keep pace alone.
 func TestStateLevelsOffUnderJobChurn(t *testing.T) {
+	testutil.SkipInQuickSuite(t)
 	t.Parallel()
 	const entryInterval, jobsPerEntry, revokesPerEntry, subjectRevokesPerEntry = time.Minute, 70, 40, 10
 	f := statetest.NewFixture(t)

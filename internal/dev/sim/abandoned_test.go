@@ -5,6 +5,7 @@ import (
 	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/replica/witness"
 	"polaris.example/grantd/internal/storage/memorykv"
@@ -66,20 +67,24 @@ func (s scenario) raiseTerm(machines []*machine, count uint64) {
 
 // Sites b and c reach a high term without site a, and lose their disks. A copy of one of them returns after the recovery.
 func TestAbandonedHistoryWinsNoColdStart(t *testing.T) {
+	testutil.SkipInQuickSuite(t)
 	attachAbandonedHistory(t, false, witness.Fault{})
 }
 
 func TestAbandonedHistoryLosesUnderACAWithConstantDates(t *testing.T) {
+	testutil.SkipInQuickSuite(t)
 	attachAbandonedHistory(t, true, witness.Fault{})
 }
 
 // Only the date of the recovery certificate can raise the term.
 func TestAbandonedHistoryLosesAfterALossWithoutWitnesses(t *testing.T) {
+	testutil.SkipInQuickSuite(t)
 	attachAbandonedHistory(t, false, witness.Fault{Mode: witness.ModeSilent})
 }
 
 // Nothing orders the terms of the two losses, so only the count of disks shows which history is current.
 func TestAbandonedHistoryLosesAfterLossesWithoutAnyClock(t *testing.T) {
+	testutil.SkipInQuickSuite(t)
 	attachAbandonedHistory(t, true, witness.Fault{Mode: witness.ModeSilent})
 }
 

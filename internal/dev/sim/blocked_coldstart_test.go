@@ -7,6 +7,7 @@ import (
 	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/protocol/recovery"
@@ -102,6 +103,7 @@ func restoreDirectoriesAndReboot(t *testing.T, editMark func(*machine), runAfter
 }
 
 func TestRestoredMachinesBlockTheColdStart(t *testing.T) {
+	testutil.SkipInQuickSuite(t)
 	const maxFloorAge = 10 * time.Second
 	for name, testCase := range map[string]struct {
 		restored            []string
@@ -229,6 +231,7 @@ func TestThreeNodesSufficeWithAMarkBeyondRestore(t *testing.T) {
 
 // The backup is as recent as a saved mark that lags, but lacks the revoke.
 func TestSavedMarkProvesNoRestoredDiskCurrent(t *testing.T) {
+	testutil.SkipInQuickSuite(t)
 	runWithAndWithoutVMClock(t, restoreDiskWithItsSavedMark)
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/protocol"
 )
 
@@ -52,6 +53,7 @@ func TestCheckProcessRefusesAnExpiredCredential(t *testing.T) {
 }
 
 func TestCheckProcessDecidesAfterAQuorumRound(t *testing.T) {
+	testutil.SkipInQuickSuite(t)
 	s := newScenario(t, Options{MayFreeze: true})
 	m := s.getMachine("c1")
 	s.requireGrant(m, time.Hour)

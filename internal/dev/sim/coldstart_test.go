@@ -8,6 +8,7 @@ import (
 	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/protocol/membership"
 	"polaris.example/grantd/internal/storage/memorykv"
@@ -55,6 +56,7 @@ func TestIsolatedFounderDecidesNothing(t *testing.T) {
 
 // The four other disks are each between a download and its installation when the founder's disk is lost.
 func TestInterruptedColdStartKeepsEveryCopy(t *testing.T) {
+	testutil.SkipInQuickSuite(t)
 	for delay := time.Duration(0); delay < 1500*time.Millisecond; delay += 300 * time.Millisecond {
 		t.Run(delay.String(), func(t *testing.T) {
 			s := newScenario(t, Options{Seed: 1})
@@ -92,6 +94,7 @@ func TestColdStartEndsAJointMembershipWithoutAMajority(t *testing.T) {
 }
 
 func TestRestoredVoterFormsNoMajority(t *testing.T) {
+	testutil.SkipInQuickSuite(t)
 	runWithAndWithoutVMClock(t, restoreVoterBehindAPartition)
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/protocol/recovery"
 	"polaris.example/grantd/internal/storage/memorykv"
 )
@@ -195,6 +196,7 @@ func (s scenario) restoreCopiesAfterAReplacement(target *pb.Grant) *memorykv.Vol
 }
 
 func TestDiskOfAReplacedMachineHidesNoThirdRestore(t *testing.T) {
+	testutil.SkipInQuickSuite(t)
 	for name, options := range map[string]Options{
 		"default":                   {Seed: 1, MayRestoreSnapshots: true},
 		"max_unconfirmed_outage":    {Seed: 1},

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/wire"
 )
@@ -102,6 +103,7 @@ func TestImageIsDetectedAgainAfterAHungSync(t *testing.T) {
 
 // The images confirm each other, so only a stall or the remaining voter shows that they have missed time.
 func TestMajorityOfMemoryImagesWaitsForAnOperator(t *testing.T) {
+	testutil.SkipInQuickSuite(t)
 	for _, test := range []struct {
 		imageCount     int
 		advancesClocks bool

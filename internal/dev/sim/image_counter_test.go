@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/replica/witness"
 	"polaris.example/grantd/internal/wire"
 )
@@ -78,6 +79,7 @@ func takeConcealedImage(image *machine) (resume func()) {
 
 // Site a has lost only its links to c1. It had a majority until just before the revoke.
 func TestImageOlderThanTheTimeoutFormsNoMajority(t *testing.T) {
+	testutil.SkipInQuickSuite(t)
 	doNothing := func(*machine) {}
 	for name, test := range map[string]struct{ afterImage, afterResume func(*machine) }{
 		"healthy site a":     {doNothing, doNothing},
@@ -311,6 +313,7 @@ func TestForkStopsTheCluster(t *testing.T) {
 
 // A reboot restarts the link counter under a new epoch. The image then hears one heartbeat of b1, and afterwards only site a.
 func TestImageThatWasHeardAfterARebootFormsNoMajority(t *testing.T) {
+	testutil.SkipInQuickSuite(t)
 	for _, rebooted := range []string{"b1", "c1"} {
 		for clocks, takeImage := range map[string]func(*machine) func(){
 			"advanced": takeConcealedImage,
@@ -350,6 +353,7 @@ func TestImageThatWasHeardAfterARebootFormsNoMajority(t *testing.T) {
 // Each boot draws its epochs at random, so a delayed message can have higher ones than the present link.
 // Its other epoch then differs too, or its link has made no round trip.
 func TestMessageOfAnEarlierBootCostsNoTrust(t *testing.T) {
+	testutil.SkipInQuickSuite(t)
 	for name, raiseEpoch := range map[string]func(*wire.Envelope){
 		"of the sender":                    func(envelope *wire.Envelope) { envelope.FromEpoch++; envelope.LinkCounter = 2 },
 		"of the recipient":                 func(envelope *wire.Envelope) { envelope.ToEpoch++; envelope.LinkCounter = 2 },

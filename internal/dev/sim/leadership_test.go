@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/wire"
@@ -16,6 +17,7 @@ import (
 
 // The next leader may hold older evidence of some witness than the last entry recorded.
 func TestWritesSucceedAcrossALeaderChange(t *testing.T) {
+	testutil.SkipInQuickSuite(t)
 	for name, endLeader := range map[string]func(*machine){
 		"kill":     (*machine).killProcess,
 		"handover": func(m *machine) { stopGracefully(m) },
@@ -47,6 +49,7 @@ func TestWritesSucceedAcrossALeaderChange(t *testing.T) {
 
 // A voter that cannot reach the farthest one has the shortest round trips, yet must not lead.
 func TestLeaderReachesEveryVoter(t *testing.T) {
+	testutil.SkipInQuickSuite(t)
 	for _, node := range []string{"b1", "b2"} {
 		for name, isOneWay := range map[string]bool{"both ways": false, "one way": true} {
 			t.Run(fmt.Sprint(node, " to c1/", name), func(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/protocol"
@@ -115,6 +116,7 @@ func TestBarriersStopAReplicaThatHasJustFallenBehind(t *testing.T) {
 
 // A paused replica counts no ticks, so only its clocks and its rounds can tell it that it is behind.
 func TestPausedReplicaAnswersNothingStale(t *testing.T) {
+	testutil.SkipInQuickSuite(t)
 	for name, testCase := range map[string]struct {
 		options  Options
 		isLeader bool
@@ -157,6 +159,7 @@ func TestPausedReplicaAnswersNothingStale(t *testing.T) {
 
 // The checks arrive at a replica that lacks the revoke, and it catches up while they are paused or wait.
 func TestCheckAnswersFromTheStateThatItsRoundProved(t *testing.T) {
+	testutil.SkipInQuickSuite(t)
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			s := newScenario(t, Options{Seed: seed, DisableLeases: true})
@@ -348,6 +351,7 @@ func (s scenario) addRevokedDelegations(m *machine) {
 }
 
 func TestExpensiveCheckOutlastsItsLease(t *testing.T) {
+	testutil.SkipInQuickSuite(t)
 	const searchDuration = 3 * time.Second
 	for name, test := range map[string]struct {
 		ttl        time.Duration

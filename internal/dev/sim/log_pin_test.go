@@ -39,6 +39,7 @@ func TestRejoinNeedsOneImageAlthoughWritesExceedTheTailDuringItsInstallation(t *
 }
 
 func TestStuckReceiverPinsABoundedLogAndNoneOnATightDisk(t *testing.T) {
+	testutil.SkipInQuickSuite(t)
 	s := newScenario(t, Options{Seed: 1, MaxPinnedTailCount: 8, CheckReplicaCount: 2})
 	stuck, voter, target := s.getMachine("c1"), s.getMachine("a1"), s.requireGrant(s.getLeader(), time.Hour)
 	s.fillLog(target, 200)

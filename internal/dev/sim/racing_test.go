@@ -107,6 +107,7 @@ func TestRacingCheckWaitsForOneHop(t *testing.T) {
 }
 
 func TestFailureStallsWritesOnceAndBriefly(t *testing.T) {
+	testutil.SkipInQuickSuite(t)
 	for _, target := range []string{"a1", "c1", "leader", "site a", "site b"} {
 		for fault, stopMachine := range map[string]func(*machine){"crash": (*machine).crashProcess, "power loss": (*machine).killProcess} {
 			t.Run(fault+" of "+target, func(t *testing.T) {

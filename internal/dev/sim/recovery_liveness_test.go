@@ -6,6 +6,7 @@ import (
 	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/storage/memorykv"
@@ -166,6 +167,7 @@ func TestCatchUpOverASlowLinkRepeatsFewEntries(t *testing.T) {
 
 // The three other voters hold leases, but can commit nothing.
 func TestReturningSiteKeepsItsRaftIDsBesideAHungDisk(t *testing.T) {
+	testutil.SkipInQuickSuite(t)
 	for _, isLeader := range []bool{true, false} {
 		for _, hangDuration := range []time.Duration{0, 12 * time.Second} {
 			t.Run(fmt.Sprintf("isLeader=%t, hangDuration=%v", isLeader, hangDuration), func(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/replica/witness"
@@ -34,6 +35,7 @@ func (s scenario) advanceHistory(duration time.Duration) {
 }
 
 func TestRestoreCannotResurrectARevokedGrant(t *testing.T) {
+	testutil.SkipInQuickSuite(t)
 	for name, testCase := range map[string]struct {
 		restored []string
 		empty    bool
@@ -91,6 +93,7 @@ func TestRestoreCannotResurrectARevokedGrant(t *testing.T) {
 // One of the three disks that have the revoke is rebooted and starts to rejoin.
 // Two other disks are then lost, and every machine reboots.
 func TestInterruptedRejoinKeepsTheLastCopy(t *testing.T) {
+	testutil.SkipInQuickSuite(t)
 	for delay := time.Duration(0); delay < 900*time.Millisecond; delay += 60 * time.Millisecond {
 		t.Run(delay.String(), func(t *testing.T) {
 			s := newScenario(t, Options{Seed: 1})

@@ -16,6 +16,8 @@ import (
 	"sync"
 	"testing"
 	"testing/cryptotest"
+
+	"polaris.example/grantd/internal/base/testutil"
 )
 
 var (
@@ -151,6 +153,7 @@ func TestSeeds(t *testing.T) {
 }
 
 func TestSeedReplaysExactly(t *testing.T) {
+	testutil.SkipInQuickSuite(t)
 	for seed := uint64(1); seed <= 2; seed++ {
 		var first, second bytes.Buffer
 		firstCounts, secondCounts := runSeed(t, seed, &first), runSeed(t, seed, &second)

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/protocol/membership"
 	"polaris.example/grantd/internal/storage/memorykv"
 	"polaris.example/grantd/internal/wire"
@@ -45,6 +46,7 @@ func (s scenario) stageC1(holder *machine, credentialLifetime time.Duration) {
 }
 
 func TestStagedReplacementIsCommitted(t *testing.T) {
+	testutil.SkipInQuickSuite(t)
 	for name, stage := range map[string]func(scenario){
 		"the leader was absent": func(s scenario) {
 			s.isolateNodes("a1")
@@ -153,6 +155,7 @@ func TestPendingReplacementUndoesNoCommittedOneAndIsReportedAsRejected(t *testin
 }
 
 func TestDataLossKeepsTheNewerOfTheSyncedAndTheStoredNodes(t *testing.T) {
+	testutil.SkipInQuickSuite(t)
 	for name, isSyncedAfterSnapshots := range map[string]bool{"the file is newer": true, "the disks are newer": false} {
 		t.Run(name, func(t *testing.T) {
 			s := newScenario(t, Options{Seed: 1})

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/protocol"
 	"polaris.example/grantd/internal/replica/witness"
@@ -97,6 +98,7 @@ func TestSecondTimebaseFailsDuringAPause(t *testing.T) {
 }
 
 func TestFaultyCallerClockHidesNoFreeze(t *testing.T) {
+	testutil.SkipInQuickSuite(t)
 	const faultDuration = 5 * time.Second
 	for name, testCase := range map[string]struct {
 		// The caller's clock runs at faultRate for faultDuration, and then at laterRate, from laterDuration before the freeze.

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/protocol/membership"
 	"polaris.example/grantd/internal/state/kv"
 	"polaris.example/grantd/internal/storage/memorykv"
@@ -104,6 +105,7 @@ func TestElectionSucceedsWhenOnlyTheNewVoterHasLeftTheJointMembership(t *testing
 // a1 coordinates cold starts. It still takes itself for a learner when two more
 // nodes reboot, and its former leader keeps asking it for pre-votes.
 func TestPreVotesOfAFormerLeaderPostponeNoColdStart(t *testing.T) {
+	testutil.SkipInQuickSuite(t)
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			s := newScenario(t, Options{Seed: seed, RetainLog: true})

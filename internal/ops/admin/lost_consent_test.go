@@ -26,6 +26,7 @@ func TestRecoveryCertificateRemainsOnlyIfTheConsentTookEffect(t *testing.T) {
 }
 
 func TestAcceptDataLossIsRepeatedAfterAnUnknownOutcome(t *testing.T) {
+	testutil.SkipInQuickSuite(t)
 	for name, test := range map[string]struct {
 		earlierSubject, awaitedSubject, expectedError string
 		isQuarantined                                 bool

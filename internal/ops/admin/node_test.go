@@ -44,6 +44,7 @@ func addSecondPeerKey(status *pb.GetStatusResponse) {
 }
 
 func TestUnsafeNodeChangeWritesNothing(t *testing.T) {
+	testutil.SkipInQuickSuite(t)
 	stopServing := func(status *pb.GetStatusResponse) { status.Phase = recovery.PhaseRejoining }
 	disconnectSiteB := func(status *pb.GetStatusResponse) {
 		status.Nodes[2].Reachable, status.Nodes[3].Reachable = false, false
@@ -150,6 +151,7 @@ func addTrustRecord(status *pb.GetStatusResponse) {
 }
 
 func TestEveryNodeChangeExpectsItsGenerationAndRetiresOnlyEndedServerKeys(t *testing.T) {
+	testutil.SkipInQuickSuite(t)
 	for subcommand, expectedKeys := range map[string]string{
 		"add": "", "move": "", "rotate": "", "retire-keys": "old", "replace": "old new", "remove": "old new",
 	} {
@@ -223,6 +225,7 @@ func TestReplacementIsRepeatedWithoutAQuorum(t *testing.T) {
 }
 
 func TestNodeChangeExpectsTheEntryThatItsFirstAttemptRead(t *testing.T) {
+	testutil.SkipInQuickSuite(t)
 	for _, subcommand := range []string{"replace", "move", "rotate"} {
 		t.Run(subcommand, func(t *testing.T) {
 			setFormat4 := func(status *pb.GetStatusResponse) { status.ClusterFormat = 4 }

@@ -106,6 +106,7 @@ func TestOfflineBackupIncludesTheWholeLog(t *testing.T) {
 }
 
 func TestVerifyRefusesADamagedFile(t *testing.T) {
+	testutil.SkipInQuickSuite(t)
 	intact, err := os.ReadFile(frozenBackup)
 	testutil.RequireNoError(t, err)
 	damaged := [][]byte{nil, []byte(unsignedMagic), []byte(signedMagic), append(bytes.Clone(intact), 0), intact[:len(intact)-1]}

@@ -126,6 +126,7 @@ func TestFollowRepairsATornEnd(t *testing.T) {
 }
 
 func TestFollowRefusesAClusterThatLacksCopiedEntries(t *testing.T) {
+	testutil.SkipInQuickSuite(t)
 	t.Parallel()
 	for _, lostGrantCount := range []int{1, 20} {
 		v, options := newTestVoter(t, 1), newFollowOptions(t.TempDir())

@@ -151,6 +151,7 @@ func (v *testVoter) requireCompleteAuditLog() {
 
 // Each history is lost three times. Both restores start from the first backup, so the second repeats the first from the log.
 func TestRestoreReachesTheStateOfTheLostCluster(t *testing.T) {
+	testutil.SkipInQuickSuite(t)
 	t.Parallel()
 	successCounts := map[string]int{}
 	for seed := range uint64(4) {

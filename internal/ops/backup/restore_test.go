@@ -67,6 +67,7 @@ func TestSecondRestoreOfOneBackupKeepsTheRenameOfAGroup(t *testing.T) {
 }
 
 func TestRestoreKeepsAuditRecordsThatHaveLeftTheState(t *testing.T) {
+	testutil.SkipInQuickSuite(t)
 	t.Parallel()
 	v, directory := newTestVoter(t, 1), t.TempDir()
 	v.runWrite(`set_audit_retention {retention {max_bytes: 1048576}}`)
@@ -171,6 +172,7 @@ func TestRestoreRefusesALogWithAnotherOutcome(t *testing.T) {
 }
 
 func TestRestoreRequiresTheSignatureOfAPresentNode(t *testing.T) {
+	testutil.SkipInQuickSuite(t)
 	t.Parallel()
 	v := newTestVoter(t, 1)
 	forger, logDirectory := v.archiver.GetSigner(), t.TempDir()
@@ -212,6 +214,7 @@ func TestRestoreRequiresTheSignatureOfAPresentNode(t *testing.T) {
 }
 
 func TestRestoreLowersOnlyAFloorAfterTheLastCorrectTime(t *testing.T) {
+	testutil.SkipInQuickSuite(t)
 	t.Parallel()
 	for _, offset := range []time.Duration{-time.Second, 0, time.Second} {
 		v := newTestVoter(t, 1)
@@ -248,6 +251,7 @@ func TestRestoreOfAnOfflineBackupRecordsItsCommitIndex(t *testing.T) {
 
 // The old disk has tailSubjects' grants beyond its commit index. The cluster committed and archived those of archivedSubjects.
 func TestArchivedLogExtendsAnOldDiskAndItsOfflineBackup(t *testing.T) {
+	testutil.SkipInQuickSuite(t)
 	t.Parallel()
 	for name, test := range map[string]struct{ tailSubjects, archivedSubjects, expectedSubjects string }{
 		"no tail":              {"", "ab", "ab"},

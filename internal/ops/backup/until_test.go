@@ -19,6 +19,7 @@ func newInputUntil(location string, endTime model.Time) Input {
 func (v *testVoter) getFloor() model.Time { return v.disk.GetMachine().GetSummary().Floor }
 
 func TestRestoreUntilATimeReachesTheStateOfThatTime(t *testing.T) {
+	testutil.SkipInQuickSuite(t)
 	t.Parallel()
 	v, options := newTestVoter(t, 1), newFollowOptions(t.TempDir())
 	v.followOnce(options.Directory)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/model"
 )
 
@@ -66,6 +67,7 @@ func listConnectedMembers(members []string, neighbors map[string][]string) (conn
 }
 
 func TestHandoversEndAtALeaderOfEveryConnectedMajority(t *testing.T) {
+	testutil.SkipInQuickSuite(t)
 	sixNames := append(slices.Clone(voterNames), "c2")
 	for _, test := range []struct{ members, removed []string }{{voterNames, nil}, {sixNames, nil}, {sixNames[:4], sixNames[4:]}} {
 		t.Run(fmt.Sprint(len(test.members), " voters"), func(t *testing.T) {

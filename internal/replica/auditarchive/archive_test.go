@@ -139,6 +139,7 @@ func TestDamagedSegmentIsReportedAndFetchedAgain(t *testing.T) {
 }
 
 func TestSegmentsOfAnAbandonedHistoryAreRejected(t *testing.T) {
+	testutil.SkipInQuickSuite(t)
 	for _, newGrantRounds := range []int{0, 2} {
 		f := newSealedFixture(t)
 		survivingLog, directory := slices.Clone(f.log), f.a.options.Directory

@@ -268,6 +268,7 @@ func runSeeds(t *testing.T, test func(t *testing.T, seed uint64)) {
 }
 
 func TestPastLookupsEqualTheAnswersAtTheTime(t *testing.T) {
+	testutil.SkipInQuickSuite(t)
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		h := recordHistory(t, seed, 36)
 		testutil.RequireEqual(t, "refusal count", h.compareAnswers(h.a), 0)
@@ -278,6 +279,7 @@ func TestPastLookupsEqualTheAnswersAtTheTime(t *testing.T) {
 }
 
 func TestPastLookupsContinueFromBaselinesAfterTheRetentionHasRemovedRecords(t *testing.T) {
+	testutil.SkipInQuickSuite(t)
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		h := recordHistory(t, 1000+seed, 48, `set_audit_retention {retention {max_age {seconds: 86400}}}`)
 		for range 12 {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
 )
@@ -109,6 +110,7 @@ func comparePathWithGraph(t *testing.T, x *Index, s graphState, subject, group s
 }
 
 func TestIndexAgreesWithGraphModel(t *testing.T) {
+	testutil.SkipInQuickSuite(t)
 	for seed := range *graphSeedCount {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()

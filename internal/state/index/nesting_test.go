@@ -152,6 +152,7 @@ func (h *nestingHistory) applyRandomWrite(t *testing.T) {
 }
 
 func TestNestingsAndPathsAgreeWithModel(t *testing.T) {
+	testutil.SkipInQuickSuite(t)
 	t.Parallel()
 	for seed := range *graphSeedCount / 4 {
 		h := nestingHistory{fixture: newFixture(), random: rand.New(rand.NewPCG(seed, 4)), groupCount: []int{40, 150, 400}[seed%3]}

@@ -183,6 +183,7 @@ func churnRecords(x *Index, h *graphHistory) {
 }
 
 func TestReaderProcessAgreesWithModelWhilePausedAndKilled(t *testing.T) {
+	testutil.SkipInQuickSuite(t)
 	for seed := range uint64(2) {
 		h, x := newGraphHistory(2000+seed), newSharedIndex(t)
 		for range 200 {

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/model"
 )
 
@@ -67,6 +68,7 @@ func newBatchVerifier(h *graphHistory) func(*Reader) error {
 }
 
 func TestWideNestingChangesNoDecisionOfAConcurrentReader(t *testing.T) {
+	testutil.SkipInQuickSuite(t)
 	for seed := range *wideNestingSeedCount {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			h, x := newGraphHistory(seed), newSharedIndex(t)

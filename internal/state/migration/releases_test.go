@@ -75,6 +75,7 @@ func (f *fixture) verifyBackup(t *testing.T, replayed *storage.Disk) {
 
 // Each rule is inverted in the last format that lacks it, and in the first that has it.
 func TestSomeFixtureDependsOnEachRule(t *testing.T) {
+	testutil.SkipInQuickSuite(t)
 	runForEachRelease(t, func(t *testing.T, format migration.Format) {
 		for _, f := range getFixtures(t, format) {
 			testutil.RequireNoError(t, f.compareReplay(f.replayLog(t, nil)))

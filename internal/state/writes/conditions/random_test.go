@@ -30,6 +30,7 @@ type policyRun struct {
 }
 
 func TestRandomPolicyAgreesWithTheReferenceModel(t *testing.T) {
+	testutil.SkipInQuickSuite(t)
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

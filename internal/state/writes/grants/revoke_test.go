@@ -59,6 +59,7 @@ func TestRevokeSubjectCoversExactlyTheEarlierWrites(t *testing.T) {
 }
 
 func TestRevokeOfManyDescendantsChangesOneGrant(t *testing.T) {
+	testutil.SkipInQuickSuite(t)
 	const childCount, grandchildCount = 100, 999
 	f := statetest.NewFixture(t)
 	root := f.IssueGrant("alice", time.Hour)
