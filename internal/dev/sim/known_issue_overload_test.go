@@ -3,11 +3,15 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
+	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/base/testutil"
+	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/protocol"
 	"polaris.example/grantd/internal/wire"
 )
@@ -60,4 +64,31 @@ func TestKnownIssueStarvedReplicasRefuseChecks(t *testing.T) {
 	}, modeUnary)
 	s.runFor(10 * time.Second)
 	testutil.ExpectFailure(t, "refused a check", func() error { return failure })
+}
+
+// While its machine loses CPU time, a voter applies half as many writes as arrive.
+func TestKnownIssueUnevenApplyBetweenContinentsCostsLeases(t *testing.T) {
+	options := newSixVoterOptions(1)
+	options.RoundTrips, options.ConfirmerCount = globalRoundTrips, 1
+	s := newDistantScenario(t, options)
+	origin, slow := s.getLeader(), s.getMachine("c1")
+	s.slowApplyBriefly(slow, 200*time.Microsecond, 900*time.Millisecond, time.Second)
+	const duration = 3 * time.Second
+	for offset := time.Duration(0); offset < duration; offset += 10 * time.Millisecond {
+		s.scheduleEvent(offset, func() {
+			writes := make([]*pb.Write, 100)
+			for index := range writes {
+				query := model.Query{Subject: fmt.Sprint("user:", offset, "-", index), Action: action, Resource: "wiki"}
+				writes[index] = newGrantWrite(s.newOperationID(), query, time.Hour)
+			}
+			origin.process.node.Submit(newCaller(adminSubject), writes, func([]*pb.WriteResult, *apierror.Error) {})
+		})
+	}
+	hasLostLease := s.runUntil(duration, func() bool { return slow.getStatus().GetLeaseRemaining().AsDuration() == 0 })
+	testutil.ExpectFailure(t, "lost its lease", func() error {
+		if hasLostLease {
+			return errors.New("c1 lost its lease under 10,000 writes a second")
+		}
+		return nil
+	})
 }
