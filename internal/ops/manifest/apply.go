@@ -16,6 +16,8 @@ import (
 const (
 	maxAtomicWriteCount = 100
 	maxBatchWriteCount  = 1000
+	// maxBatchDenyRuleCount keeps a batch within its timeout. The leader paces each deny rule by the number of existing ones.
+	maxBatchDenyRuleCount = 25
 	// maxBatchBytes leaves room for one write of the largest size below the limit of a request.
 	maxBatchBytes        = 1 << 20
 	concurrentBatchCount = 4
@@ -82,7 +84,11 @@ func (p *Plan) Apply(ctx context.Context, writer Writer) (Result, error) {
 func splitIntoBatches(writes []plannedWrite) (batches [][]plannedWrite) {
 	start, byteCount := 0, 0
 	for index, planned := range writes {
-		if byteCount += planned.write.SizeVT(); index+1-start == maxBatchWriteCount || byteCount > maxBatchBytes || index+1 == len(writes) {
+		maxWriteCount := maxBatchWriteCount
+		if planned.write.GetPutDenyRule() != nil {
+			maxWriteCount = maxBatchDenyRuleCount
+		}
+		if byteCount += planned.write.SizeVT(); index+1-start >= maxWriteCount || byteCount > maxBatchBytes || index+1 == len(writes) {
 			batches, start, byteCount = append(batches, writes[start:index+1]), index+1, 0
 		}
 	}
