@@ -121,8 +121,8 @@ With [BBR's stalls](../bugs/bbr-stalls-peer-connections.md) removed, the two pac
 | With the filter | 29,200; 13,500; 32,500 | 893; 1,040; 1,032 | 26; 76; 313 |
 | **Without it** | 11,900; 14,900; 11,200 | 614; 479; 827 | 24; 8; 34 |
 
-The filter does double a load's rate, but only by a longer queue in front of every revoke. It also ignores the first 200 ms of a real backlog, so at
-[10,000 single writes/s](../measurements/global-on-separate-machines.md#congestion-control-and-pacer) slow replicas lost their leases. Checks and revokes matter more than a load's duration, so the filter was removed.
+The filter does double a load's rate, but only by a longer queue in front of every revoke. It also ignores the first 200 ms of a real backlog, which is my explanation of the lost leases
+with CUBIC at [10,000 single writes/s](../measurements/global-on-separate-machines.md#congestion-control-and-pacer). The runs with Reno there point the other way. Checks and revokes matter more than a load's duration, so the filter was removed.
 `TestKnownIssueJitterOfDistantReplicasShrinksTheWindow` keeps the model's case.
 
 ## Batches beyond the capacity

@@ -18,7 +18,7 @@ the write rate, and never the p99 of 5 ms, which the no-op server missed too.**
 | 500,000 checks/s, 1M at peak | 50,000, and 100,000 at peak. Three times that failed 4%, and 0.1% at the no-op server. | The network. Each machine's tunnel used up to 0.93 cores and never more, while the replicas used about 2 of 8. |
 | Check p99 5 ms, or 1.5 times the no-op server's | 28 ms against 60 at the worst site. At the quietest site, 17 against 5. | The hosts' steal time, and the confirmation's second round trip |
 | 50,000 hosts | 6,000 within the limit on failed checks. 24,000 failed 0.24%. | The network. The machines also allow only 20,000 descriptors a process, which is enough for about 27,000 hosts with one subject, or 9,000 at the no-op server. |
-| 10,000 writes/s, revoke p99 500 ms | 1,000/s, with 447 ms. At 10,000/s it was 1.1 s, and 1.9% of the checks failed. | Replicas fell behind and lost their leases. I did not establish why. |
+| 10,000 writes/s, revoke p99 500 ms | 1,000/s, with 447 ms. At 10,000/s it was 1.1 s, and 1.9% of the checks failed. | Replicas fell behind and lost their leases. [Later runs](#congestion-control-and-pacer) found three causes. |
 | At most 0.1% failed with the busiest site lost | 0.11% with 6,000 hosts, and 0.46% with 18,000 | Late answers on machines with steal or a late generator, and the connections after the site's return |
 | No revoke over 3 s with that loss | 1.4 s, apart from those in flight in the lost site | |
 | Racing checks wait 115 ms | p99 116 to 145 ms at 1,000 writes/s. At 10,000/s, 13% took over 200 ms. | They wait for the slowest of twelve replicas. |
@@ -71,7 +71,7 @@ In the last row, the checks covered the run's own 500,000 grants. The others cam
 A replica then had at most 5.4 GiB of resident memory. A voter's disk held 4.7 GiB of state, 0.5 GiB of log and 2.7 GiB of archives. Each surviving replica took 370 new connections
 a second during the surge, for about 0.6 cores. Site a had 63% of the failed checks. Its generators were up to a second late: one had five cores stolen, and all four collected garbage.
 
-**An open bug.** Within 8 s of the site's return, the connections of a surviving replica rose from 13,000 to 21,500, and they stayed there. Site a's replicas reached as many. Most of site b's failed checks fell in those 8 s.
+**A bug, since [fixed](../decisions/fleet.md).** Within 8 s of the site's return, the connections of a surviving replica rose from 13,000 to 21,500, and they stayed there. Site a's replicas reached as many. Most of site b's failed checks fell in those 8 s.
 I infer that the hosts of site a, which could reach no replica, dialed every remote one. The [limit on standbys](../decisions/fleet.md) applies only while a client's own site works, and nothing closes the surplus afterwards.
 
 ## What the first cluster found
@@ -95,4 +95,48 @@ so only separate machines show how TCP behaves at these distances. The same clus
 
 ## Congestion control and pacer
 
-The comparison is in progress.
+**Three things cost leases: BBR, the pacer's jitter filter, and machines that lose CPU time. The first two are removed. With CUBIC and without the filter, 10,000 writes/s failed 0.07 to 0.6% of the checks
+and no write, where 0.3 to 7.9% had failed before. The revoke p99 was still 0.6 to 1.0 s, so the targets remain missed.**
+
+Two more clusters of the same shape ran, with smaller generators. Each run lasted 24 s, after a restart of all replicas, and the variants alternated. The hosts stole up to 5.5 of a replica's 8 cores, differently in each run,
+and the leader was b1 or b2. **That noise is as large as the differences.** I replaced four machines of the first cluster for their steal. No generator found a violation in its own history.
+
+Each cell lists the runs at 10,000 writes/s. The first cluster had 1,200 hosts and 10,000 checks/s, and the second 6,000 and 50,000.
+
+| Cluster | Congestion control | Jitter filter | Failed checks, % | Revoke p99, ms | Failed writes |
+|---|---|---|---|---|---|
+| First | BBR | Yes | 1.1; 7.9 | 1,163; 1,212 | 21,000; 90,000 |
+| | BBR | No | 1.1; 0.17; 4.3 | 1,491; 786; 1,245 | 8,600; 0; 53,000 |
+| | CUBIC | Yes | 3.2; 1.8 | 1,475; 1,671 | 6,500; 23,000 |
+| | **CUBIC** | **No** | 0.07; 0.27; 0.16 | 647; 565; 975 | 0; 0; 0 |
+| | Reno | Yes | 0.29; 0.44 | 770; 1,098 | 0; 0 |
+| | Reno | No | 1.7; 7.2; 2.1 | 1,098; 1,196; 885 | 49,000; 71,000; 16,000 |
+| Second | BBR | Yes | 0.33; 1.7 | 745; 1,180 | 0; 4,300 |
+| | BBR | No | 0.15 | 705 | 0 |
+| | **CUBIC** | **No** | 0.60; 0.07 | 1,049; 647 | 0; 0 |
+| | Reno | No | 1.3 | 1,311 | 4 |
+
+The table omits a run of CUBIC with the filter whose generators started too far apart to be merged, and in which site c lagged for 11 s. It also omits the first three runs, before the replacements. BBR failed 4.3% there, and the other two could not be merged.
+In two runs the restart for the next one interrupted the reading back of the grants.
+
+A lower rate separates BBR's effect from the machines' capacity. These runs had 3,000 writes/s, 12,500 checks/s and no filter:
+
+| Congestion control | Times that a voter of site c lost its leader | Failed checks, % | Revoke p99, ms |
+|---|---|---|---|
+| BBR | 4; 5; 4 | 0.019; 0.048; 0.033 | 631; 680; 713 |
+| CUBIC | 0; 0; 0 | 0.13; 0.014; 0.020 | 770; 639; 680 |
+| Reno | 0; 0; 0 | 0.19; 0.007; 0.005 | 803; 532; 492 |
+
+The first runs of CUBIC and Reno had about twice the steal in site a that the first of BBR had.
+
+- **Reno is not shown to beat BBR at 10,000 writes/s.** In its three bad runs of the first cluster, the leader retransmitted 35 to 108 packets to c1, and then had a backlog behind a window of 46 to 87 packets. That machine had 2 to 5 cores stolen.
+  The replicas ran as root, which may select CUBIC. On this kernel, an unprivileged replica gets Reno.
+- **A lagging relay takes its site with it.** In nearly every bad run, c1 fell behind, and c3 and c4 lagged with it, although c2 mostly did not. A check replica keeps the first voter of its site as its relay while that answers lease rounds.
+  Once it does not, the leader sends the log directly, on connections whose windows are still small. Those took 1 to 2 s to drain their first megabyte.
+- **The log takes about 400 bytes a write,** or 4 MB/s for each copy. The leader sends two copies to a relay: one for itself, and one to forward.
+
+## The CPU time of a check
+
+On one machine, `--scale 0.1` had used 205 µs per check. A profile of a3 at about 15,000 checks/s and 11,000 writes/s shows nothing that is cheap to remove.
+The check process used 0.7 cores, or 47 µs a check. System calls took 40% of that and the decisions 3%, and no other function of grantd took more than 2% by itself.
+The replica process used 0.3 to 0.7 cores at 1,000 writes/s, and 1.0 to 1.5 at 11,000. At `--scale 0.1` a replica has only about 6,000 checks/s, so its writes and its protocol probably account for a third of that figure.
