@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"math"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -156,7 +157,7 @@ func (f *fixture) loadVolume(t *testing.T) {
 // replay is what this version computes from the unapplied entries of a fixture.
 type replay struct {
 	outcomes, state []string
-	// behaviors has, for each write, its kind and the reason of its error.
+	// behaviors has, for each write, its kind, and the reason and the wording of its error.
 	behaviors []string
 	entries   []*wire.LogEntry
 }
@@ -187,6 +188,9 @@ func (f *fixture) replayLog(t *testing.T, inspect func(*storage.Disk)) (result r
 	return result
 }
 
+// messageValuePattern matches the quoted names, IDs and numbers in the message of an error.
+var messageValuePattern = regexp.MustCompile(`"[^"]*"|\S*\d\S*`)
+
 func (r *replay) applyEntry(t *testing.T, disk *storage.Disk, index uint64) {
 	entries, err := disk.Entries(index, index+1, math.MaxUint64)
 	testutil.RequireNoError(t, err)
@@ -202,6 +206,7 @@ func (r *replay) applyEntry(t *testing.T, disk *storage.Disk, index uint64) {
 			r.behaviors = append(
 				r.behaviors,
 				fmt.Sprintf("%T %s %s", write.Operation, result.GetError().GetReason(), result.GetError().GetMetadata()["field"]),
+				messageValuePattern.ReplaceAllString(result.GetError().GetMessage(), ""),
 			)
 		}
 	}
