@@ -86,7 +86,7 @@ func appendFieldNames(names []string, message protoreflect.Message) []string {
 	return names
 }
 
-// listStoredFields names the fields of the fixture's audit records, and the kinds of keys in its state with the field numbers of their values.
+// listStoredFields names the fields of the fixture's audit records, and each kind of key with the field numbers of its values.
 func (f *fixture) listStoredFields(t *testing.T) (names []string) {
 	decoder := audit.NewDecoder(bytes.NewReader(f.readFile(t, "audit.jsonl")))
 	for record, err := decoder.Decode(); err == nil; record, err = decoder.Decode() {
