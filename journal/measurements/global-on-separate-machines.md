@@ -10,6 +10,8 @@ and grantd each sustain. A second runs the loss of the busiest site at that size
 
 ## The answer
 
+[Later runs](#the-second-question) follow this first answer, and have the figures of version 0.5.0.
+
 **No answer was wrong, and the cluster survived the loss of its busiest site without an operator. It met the other targets only at a tenth of the check rate and
 the write rate, and never the p99 of 5 ms, which the no-op server missed too.**
 
@@ -18,7 +20,7 @@ the write rate, and never the p99 of 5 ms, which the no-op server missed too.**
 | 500,000 checks/s, 1M at peak | 50,000, and 100,000 at peak. Three times that failed 4%, and 0.1% at the no-op server. | The network. Each machine's tunnel used up to 0.93 cores and never more, while the replicas used about 2 of 8. |
 | Check p99 5 ms, or 1.5 times the no-op server's | 28 ms against 60 at the worst site. At the quietest site, 17 against 5. | The hosts' steal time, and the confirmation's second round trip |
 | 50,000 hosts | 6,000 within the limit on failed checks. 24,000 failed 0.24%. | The network. The machines also allow only 20,000 descriptors a process, which is enough for about 27,000 hosts with one subject, or 9,000 at the no-op server. |
-| 10,000 writes/s, revoke p99 500 ms | 1,000/s, with 447 ms. At 10,000/s it was 1.1 s, and 1.9% of the checks failed. | Replicas fell behind and lost their leases. [Later runs](#congestion-control-and-pacer) found three causes. |
+| 10,000 writes/s, revoke p99 500 ms | 1,000/s, with 447 ms. At 10,000/s it was 1.1 s, and 1.9% of the checks failed. | Replicas fell behind and lost their leases. [Later runs](#congestion-control-and-pacer) found causes. |
 | At most 0.1% failed with the busiest site lost | 0.11% with 6,000 hosts, and 0.46% with 18,000 | Late answers on machines with steal or a late generator, and the connections after the site's return |
 | No revoke over 3 s with that loss | 1.4 s, apart from those in flight in the lost site | |
 | Racing checks wait 115 ms | p99 116 to 145 ms at 1,000 writes/s. At 10,000/s, 13% took over 200 ms. | They wait for the slowest of twelve replicas. |
@@ -95,11 +97,11 @@ so only separate machines show how TCP behaves at these distances. The same clus
 
 ## Congestion control and pacer
 
-**Three things cost leases: BBR, the pacer's jitter filter, and machines that lose CPU time. The first two are removed. With CUBIC and without the filter, 10,000 writes/s failed 0.07 to 0.6% of the checks
+**BBR and machines that lose CPU time cost leases, and probably the pacer's jitter filter did too. BBR and the filter are removed. With CUBIC and without the filter, 10,000 writes/s failed 0.07 to 0.6% of the checks
 and no write, where 0.3 to 7.9% had failed before. The revoke p99 was still 0.6 to 1.0 s, so the targets remain missed.**
 
 Two more clusters of the same shape ran, with smaller generators. Each run lasted 24 s, after a restart of all replicas, and the variants alternated. The hosts stole up to 5.5 of a replica's 8 cores, differently in each run,
-and the leader was b1 or b2. **That noise is as large as the differences.** I replaced four machines of the first cluster for their steal. No generator found a violation in its own history.
+and the leader was b1 or b2. **That noise is as large as the differences.** I replaced four machines of the first cluster for their steal, one of them twice. No generator found a violation in its own history.
 
 Each cell lists the runs at 10,000 writes/s. The first cluster had 1,200 hosts and 10,000 checks/s, and the second 6,000 and 50,000.
 
@@ -134,6 +136,24 @@ The first runs of CUBIC and Reno had about twice the steal in site a that the fi
 - **A lagging relay takes its site with it.** In nearly every bad run, c1 fell behind, and c3 and c4 lagged with it, although c2 mostly did not. A check replica keeps the first voter of its site as its relay while that answers lease rounds.
   Once it does not, the leader sends the log directly, on connections whose windows are still small. Those took 1 to 2 s to drain their first megabyte.
 - **The log takes about 400 bytes a write,** or 4 MB/s for each copy. The leader sends two copies to a relay: one for itself, and one to forward.
+
+## All of it again
+
+These runs used commit 498aeb1c on the second of those clusters, with 6,000 hosts and 50,000 checks/s, or 100,000 at peak. Each row is one run, and the machines are not those of the first question.
+The loss of site a was injected as before. The two clusters took 188 core-hours.
+
+| Server | Seconds | Writes/s | Site a lost | p99 at a, b, c | Failed checks | Revoke p99, and longest |
+|---|---|---|---|---|---|---|
+| No-op | 24 | | No | 35, 19, 33 | 0.023% | |
+| **grantd** | 24 | 1,000 | No | 36, 41, 15 | None of 1.8M | 360; 381 |
+| No-op | 60 | | Yes | 11, 11, 11 | 0.0004% | |
+| **grantd** | 120 | 2,000 | Yes | 24, 44, 69 | 0.010% | 705; 1,196 |
+
+With the loss, grantd met the limits of 0.1% failed checks and 3 s for a revoke, and no write failed. It missed the p99, which is 16 ms by the no-op server's. Site a was ready 13 to 15 s after its restart.
+The connections of b1 rose from 3,300 to 4,500 with the moved hosts, and to 6,000 when the network returned. Within 25 s they fell to 5,000. I did not identify the 550 that remained.
+
+A first attempt at both runs with the loss cut site a off 1.2 s before its traffic moved, because I had overlooked the generator's warm-up. In that time, 71,000 checks could reach nothing, with either server.
+`bench verify` checked the joint histories of both of grantd's runs with the loss, and of the two with CUBIC at 10,000 writes/s on this cluster: 24M checks without a violation.
 
 ## The CPU time of a check
 
