@@ -150,7 +150,7 @@ The loss of site a was injected as before. The two clusters took 188 core-hours.
 | **grantd** | 120 | 2,000 | Yes | 24, 44, 69 | 0.010% | 705; 1,196 |
 
 With the loss, grantd met the limits of 0.1% failed checks and 3 s for a revoke, and no write failed. It missed the p99, which is 16 ms by the no-op server's. Site a was ready 13 to 15 s after its restart.
-The connections of b1 rose from 3,300 to 4,500 with the moved hosts, and to 6,000 when the network returned. Within 25 s they fell to 5,000. I did not identify the 550 that remained.
+The connections of b1 rose from 3,300 to 4,500 with the moved hosts, and to 6,000 when the network returned. Within 30 s they fell to 5,000. I did not identify the 550 that remained.
 
 A first attempt at both runs with the loss cut site a off 1.2 s before its traffic moved, because I had overlooked the generator's warm-up. In that time, 71,000 checks could reach nothing, with either server.
 `bench verify` checked the joint histories of both of grantd's runs with the loss, and of the two with CUBIC at 10,000 writes/s on this cluster: 24M checks without a violation.
