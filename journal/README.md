@@ -146,6 +146,7 @@ The [glossary](../docs/glossary.md) defines the terms. An entry's figures, names
 |  | [vm-workloads](decisions/vm-workloads.md) | What do the workloads `polaris-vm` and `global` send? |
 |  | [delay-proxy](decisions/delay-proxy.md) | How are delay and partitions simulated without root? |
 |  | [operation-latency](measurements/operation-latency.md) | Which of the other calls were slow, and why? |
+|  | [features-by-interface](measurements/features-by-interface.md) | How long does each feature of version 0.5.0 take through each interface? |
 |  | [etcd-comparison](measurements/etcd-comparison.md) | How is the comparison with etcd kept fair? |
 |  | [peer-comparison](measurements/peer-comparison.md) | How do checks compare with SpiceDB and OpenFGA, and the agent with OPA? |
 |  | [first-release-performance](measurements/first-release-performance.md) | What did version 0.1.0 measure on one machine? |
