@@ -97,3 +97,4 @@ With a warm build cache, `go test -count=1 ./...` took 484 s on two cores, for 7
 In one run on an overloaded machine, 119 of the 127 packages without clusters used 609 s of CPU time: the simulator 203 s, `ops/backup` 49 s, the index 47 s, `cli` 42 s, the fixtures of the rules 38 s and the audit archive 37 s.
 Their slow tests share files with helpers and quick tests, so a build tag would have needed many new files. 59 of them call `testutil.SkipInQuickSuite` instead: those of the simulator above 2.5 s, except `TestSeeds`, and
 the others above 7 s, except the readers of frozen fixtures. The call has no effect with the tag `integration` or the race detector, so CI runs the same tests as before.
+The 13 changed packages then used 186 s of CPU time instead of 526 s (one run each). The second run had its temporary files in memory, which accounts for an unknown part of that. The whole suite was not timed again.
