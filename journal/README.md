@@ -157,6 +157,7 @@ The [glossary](../docs/glossary.md) defines the terms. An entry's figures, names
 |  | [cost-of-fixes](measurements/cost-of-fixes.md) | What did the bug fixes of version 0.4.0 cost together? |
 |  | [polaris-after-six-voters](measurements/polaris-after-six-voters.md) | Did six voters and confirmations slow `polaris`? |
 |  | [polaris-0.3.0-and-0.4.0](measurements/polaris-0.3.0-and-0.4.0.md) | Is version 0.4.0 slower than 0.3.0? |
+|  | [runs-of-0.5.0](measurements/runs-of-0.5.0.md) | What did each published run of version 0.5.0 measure? |
 |  | [clock-settings](measurements/clock-settings.md) | What does `may-freeze` cost against `continuous` at full size? |
 |  | [global-on-separate-machines](measurements/global-on-separate-machines.md) | Do the parts of `global` hold together on separate machines? |
 |  | [vm-workloads-on-a-quiet-machine](measurements/vm-workloads-on-a-quiet-machine.md) | What do the VM workloads measure at full size, between zones and through freezes? |

@@ -47,6 +47,7 @@ func TestCellsMergeLoadMachinesAndSpanRuns(t *testing.T) {
 	for _, test := range []struct{ actual, expected string }{
 		{loaded.FormatCells("set.grantd", "", "p99_ms failed_count missing"), "4.57 (0.31–failed) | 7 (0–25k) | -"},
 		{loaded.FormatCells("set.grantd", "faults/kill .*/", "max_ms late_count"), "1230 | 3"},
+		{loaded.FormatSeriesCells("set.noop set.etcd set.grantd", "failed_count"), "0 | - | 7 (0–25k)"},
 		{loaded.DescribeRuns("set.noop"), "abc1234 | 1 × 20 s | 3M | - | 1.2%"},
 		{loaded.FormatUpperLimit(2, "×", ratio), "≤ 2× | 2.28× | **Missed**"},
 		{loaded.FormatLowerLimit(2, "×", ratio), "≥ 2× | 2.28× | Met"},

@@ -162,15 +162,20 @@ func (results) DescribeSystem(series string) string {
 	return systemLabels.Replace(earlierCommit.ReplaceAllString(system, "grantd"))
 }
 
-// DescribeRuns returns five table cells: the series' commits, number and length of runs, grants, connections and steal.
-func (r results) DescribeRuns(series string) string {
+// FormatCommits returns the distinct commits of the series' runs.
+func (r results) FormatCommits(series string) string {
 	var versions []string
 	for _, run := range r[series] {
 		if !slices.Contains(versions, run.version) {
 			versions = append(versions, run.version)
 		}
 	}
-	return fmt.Sprintf("%s | %d × %s s | %s", strings.Join(versions, ", "), len(r[series]),
+	return strings.Join(versions, ", ")
+}
+
+// DescribeRuns returns five table cells: the series' commits, number and length of runs, grants, connections and steal.
+func (r results) DescribeRuns(series string) string {
+	return fmt.Sprintf("%s | %d × %s s | %s", r.FormatCommits(series), len(r[series]),
 		r.FormatRange(series, "duration_seconds"), r.FormatCells(series, "", "grant_count connection_count steal_share"))
 }
 
@@ -237,6 +242,15 @@ func (r results) FormatCells(series, prefix, keys string) string {
 	var cells []string
 	for key := range strings.FieldsSeq(keys) {
 		cells = append(cells, r.FormatRange(series, prefix+key))
+	}
+	return strings.Join(cells, " | ")
+}
+
+// FormatSeriesCells returns one table cell with the number at path for each space-separated series of seriesNames.
+func (r results) FormatSeriesCells(seriesNames, path string) string {
+	var cells []string
+	for series := range strings.FieldsSeq(seriesNames) {
+		cells = append(cells, r.FormatRange(series, path))
 	}
 	return strings.Join(cells, " | ")
 }
