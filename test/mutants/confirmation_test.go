@@ -96,6 +96,12 @@ var confirmationMutants = []mutant{
 		expectedFailure: "missed its call",
 	},
 	{
+		name:            "the arrival bound comes from the narrowed interval",
+		edits:           []edit{{proofFile, "Latest(present, now), now)", "Latest(interval, now), now); _ = present"}},
+		scenario:        "TestStreamIntervalAfterAFreezeIsNotBeforeTheCall",
+		expectedFailure: "missed its call",
+	},
+	{
 		name:            "read ignores the confirmed interval",
 		edits:           []edit{{"protocol/check/read.go", "kind == freshness.Confirmation", "false"}},
 		scenario:        "TestConfirmerSuppliesTheTimeAfterAShortFreeze",

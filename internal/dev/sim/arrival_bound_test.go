@@ -87,3 +87,47 @@ func TestIntervalAfterAFreezeIsNotBeforeTheArrival(t *testing.T) {
 		})
 	}
 }
+
+// Two stopped voters and the frozen witness retain an upper bound that the freeze has made too low. A stream check that waits
+// for a round also gets the lease of that round, and each of the two proofs lowers its upper bound.
+func TestStreamIntervalAfterAFreezeIsNotBeforeTheCall(t *testing.T) {
+	const freezeDuration = 400 * time.Millisecond
+	for _, replyDelay := range []time.Duration{0, 100 * time.Millisecond, 200 * time.Millisecond} {
+		t.Run(replyDelay.String(), func(t *testing.T) {
+			s := newScenario(t, Options{Seed: 1, MayFreeze: true, HasVMClock: true})
+			frozen, answerCount := s.machines[2], 0
+			for offset := time.Duration(0); offset < 2*time.Second; offset += 4 * time.Millisecond {
+				s.scheduleEvent(offset, func() {
+					sentAt := s.getTrueTime()
+					s.clients.sendCheck(frozen, productionQuery, modeStream, func(check protocol.Check) {
+						if check.Err != nil {
+							return
+						}
+						answerCount++
+						if lag := sentAt.Sub(check.Interval.Latest); lag > 0 {
+							s.recordFailure("an interval missed its call by %v", lag)
+						}
+					})
+				})
+			}
+			s.runFor(time.Second)
+			s.machines[3].killProcess()
+			s.machines[4].killProcess()
+			s.runFor(50 * time.Millisecond)
+			frozen.clockFaulty, frozen.process.paused = true, true
+			frozen.stopTimebases()
+			s.runFor(freezeDuration)
+			for _, m := range s.machines[:2] {
+				s.network.lastArrival[link{m.name, frozen.name}] = s.now + replyDelay
+			}
+			frozen.startTimebases()
+			frozen.setWitnessFault(witness.Fault{Offset: -freezeDuration})
+			frozen.process.resumeExecution()
+			answerCount = 0
+			s.runFor(2 * time.Second)
+			if answerCount == 0 {
+				t.Error("no check was answered after the freeze")
+			}
+		})
+	}
+}
