@@ -468,6 +468,7 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [The webhook kept retrying on a silent HTTP/2 connection](webhook-retries-on-dead-connection.md)
 - [Messages that timed out starved newer ones](webhook-timeouts-starve-new-messages.md)
 - [One faulty timebase disabled the step limits of all voters](wide-baseline-adopted.md)
+- [A leader that hears a hung voter keeps its leadership (open)](leader-counts-hung-voter.md)
 - [A stream check's interval ended before the call began](narrowed-interval-as-arrival-bound.md)
 - [A check that waited for its lease got a needlessly wide interval](wide-interval-after-lease-gap.md)
 - [A restart directly after that of the witness lost the baseline](witness-restart-invalidates-saved-baseline.md)
