@@ -137,6 +137,7 @@ The [glossary](../docs/glossary.md) defines the terms. An entry's figures, names
 |  | [storage-and-reuse-review](bugs/storage-and-reuse-review.md) | What did a review of reused subjects, operation IDs, sealing and early commits find? |
 |  | [lease-and-epoch-review](bugs/lease-and-epoch-review.md) | What did a review of the lease exchange, link epochs and changed tests find? |
 | Scale | [real-machines](measurements/real-machines.md) | What did separate machines, real clocks and power loss show? |
+|  | [deployment-from-the-manual](measurements/deployment-from-the-manual.md) | Does the manual alone lead to the right configuration for cloud VMs? |
 |  | [soak](measurements/soak.md) | Do answers, memory and disk hold through two hours of faults? |
 |  | [agent-scaling](measurements/agent-scaling.md) | What do 1,000 agents cost, and where do local answers stop scaling? |
 |  | [check-replicas](decisions/check-replicas.md) | What do many check replicas cost the leader and the links between sites? |
