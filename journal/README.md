@@ -150,6 +150,9 @@ The [glossary](../docs/glossary.md) defines the terms. An entry's figures, names
 |  | [features-by-interface](measurements/features-by-interface.md) | How long does each feature of version 0.5.0 take through each interface? |
 |  | [etcd-comparison](measurements/etcd-comparison.md) | How is the comparison with etcd kept fair? |
 |  | [peer-comparison](measurements/peer-comparison.md) | How do checks compare with SpiceDB and OpenFGA, and the agent with OPA? |
+|  | [peer-comparison-on-vm-settings](measurements/peer-comparison-on-vm-settings.md) | How do six voters with a confirmer compare with SpiceDB and OpenFGA? |
+|  | [seeds-of-0.5.0](measurements/seeds-of-0.5.0.md) | How many seeds ran on version 0.5.0, and what did they find? |
+|  | [promises-of-0.5.0](measurements/promises-of-0.5.0.md) | Did recorded histories on real processes keep the promises? |
 |  | [first-release-performance](measurements/first-release-performance.md) | What did version 0.1.0 measure on one machine? |
 |  | [first-release-scaling](measurements/first-release-scaling.md) | What did it measure on separate machines? |
 |  | [second-release-machines](measurements/second-release-machines.md) | What did version 0.2.0 and its agents measure there? |

@@ -28,7 +28,7 @@ The targets of version 0.5.0, and how far each is met. Figures are medians of th
 | 90% goodput at three times the capacity; recovery in 1 s | gRPC met it in one run. Batches keep 86 to 96%. **JSON misses both:** 62% and over 4 s. The SDK and `polaris-vm` are not measured. |
 | The one-hour soak; a cause for each failed check | Not run; not built |
 | Agents in a fleet | A restart under socket activation fails no caller, but one on Kubernetes does. Scraping and alerts are built. A scoped agent still gets all memberships. |
-| The cost of policy, and the comparison with SpiceDB's caveats | The p99 is met at 300,000 grants: [1.17 times](measurements/runs-of-0.5.0.md#interfaces-and-policy), with overlapping ranges. PEERS |
+| The cost of policy, and the comparison with SpiceDB's caveats | The p99 is met at 300,000 grants: [1.17 times](measurements/runs-of-0.5.0.md#interfaces-and-policy), with overlapping ranges. **Missed** against SpiceDB's caveats: [1/4.4 of its CPU time](measurements/peer-comparison-on-vm-settings.md) through JSON on a busy machine, where the target is a tenth. |
 
 ## Correctness
 
@@ -39,11 +39,11 @@ The targets of version 0.5.0, and how far each is met. Figures are medians of th
 | A restore from the archived log has the lost cluster's digest | Met, over four seeded histories and once on real processes |
 | One record of nodes, keys and authorities | Built. JSON clients, and an SDK before its first fetch, still trust a replaced server key. |
 | People | Built. A certificate and a sign-in are one person only after `person link`. |
-| The history checker reports no violation under both settings | CHECKER |
+| The history checker reports no violation under both settings | [No wrong decision or lost write](measurements/promises-of-0.5.0.md) on five and six voters under both settings, now with deny rules, conditions, atomic batches and scoped checkers. It reported two candidates of `Explain` that were more cautious than its model. |
 | Open | The rows under "Open bugs" in [the known issues](../docs/known-issues.md), and two versions of an entry after reboots. Those that depend only on speed or on Kubernetes have no expected-failure test. |
 | Requested access survives a move between teams | Met. It is shortened to the remaining membership. |
 | An independent tester has tried each fix | **Not** the full authorization table, the console, the SDKs' middleware, the proxies' adapters or the refusal of a foreign audit segment. The fixes of people got only a rerun of their scripts. |
-| 100,000 seeds | SEEDS |
+| 100,000 seeds | **Missed:** [3,120 ran on the final protocol](measurements/seeds-of-0.5.0.md), and 28,260 shortly before. They found one wrong interval, which is fixed, and open failures of liveness. |
 | Counterparts of the weakened fault tests | All seven, checked independently |
 
 ## Structure
@@ -56,7 +56,7 @@ The targets of version 0.5.0, and how far each is met. Figures are medians of th
 | No type with over about 50 methods | A test enforces 55. `client.Client`, which mirrors the API, and test types are exempt. |
 | Tests by behavior | Partly: the simulator's and the SDK's. The history checker takes a grant's path for replaceable whenever `membership_ids` is empty, which is now so for all requested grants. |
 | The manual | Rewritten, except for most of `docs/contributing`. A model that had read only the manual [chose and deployed](measurements/deployment-from-the-manual.md) the right configuration, on loopback. |
-| The quick tests on two cores | QUICK |
+| The quick tests on two cores | **Missed:** 428 s, on a busy machine |
 
 ## Policy and clients
 
