@@ -102,3 +102,18 @@ func TestBatchesThatNeverFillTheirQueueAreNotShed(t *testing.T) {
 		}
 	}
 }
+
+func TestJitterOfDistantReplicasBuildsNoQueue(t *testing.T) {
+	for _, meanJitter := range []clock.Ticks{25 / clock.MillisecondsPerTick, 50 / clock.MillisecondsPerTick, 75 / clock.MillisecondsPerTick} {
+		for name, load := range map[string]modelLoad{
+			"batches":                  {offeredPerTick: 2000, writesPerCall: 1000, appliedPerTick: 1500},
+			"batches on slow replicas": {offeredPerTick: 1000, writesPerCall: 1000, appliedPerTick: 250},
+			"grouped single writes":    {offeredPerTick: 625, writesPerCall: 25, appliedPerTick: 1250},
+		} {
+			load.delay, load.meanJitter, load.isShared = 200/clock.MillisecondsPerTick, meanJitter, true
+			if _, maxWait, _ := load.runLoad(); maxWait > 2*maxQueueDelay {
+				t.Errorf("%s with a jitter of %d ticks: an entry waits for %d ticks, expected at most %d", name, meanJitter, maxWait, 2*maxQueueDelay)
+			}
+		}
+	}
+}
