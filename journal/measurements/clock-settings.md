@@ -60,5 +60,3 @@ Each run had 9.6M checks, and none had a violation or a failed write. Latencies 
 | 2 | de450a5 | 0 | 46.6 | 51.7 | 58.4 | 147.5 | 107.2 | 1,032 | 0.15% |
 | 3 | 0.4.0 | 99.47% | failed | failed | failed | 208.9 | 245.8 | 1,138 | 0.05% |
 | 3 | de450a5 | 0 | 46.6 | 51.7 | 58.9 | 147.5 | 101.0 | 1,020 | 0.38% |
-
-The manual has the earlier, noisier runs of `may-freeze`, beside the other clients of the same commit.

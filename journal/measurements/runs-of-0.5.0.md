@@ -3,6 +3,24 @@
 All runs used a 32-core AMD EPYC VM that ran nothing else, loopback, and builds with `CGO_ENABLED=0`. The variants of a section alternated three times, and no run was discarded.
 No run had a violation or a failed write. Latencies are in ms, and a percentile is that of the worst site.
 
+## `polaris-vm`
+
+The generator and the SDK were those of 3e51d8f on both sides. None of the 9.6M checks of a run failed.
+
+    grantd bench --executable SERVER_BINARY --workload polaris-vm --duration 240s --write-cost-duration 0s --json
+
+| Commit | Run | p50 | p99 | p99.9 | Worst second's p99 | Revoke p99 | Slowest revoke | CPU per check, µs | Peak RSS, MiB | Load, s | Steal | Generator's lateness, p99 |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| f00ca69 | 1 | 1.02 | 5.25 | 25.1 | 75.8 | 127 | 365 | 147.4 | 1,075 | 105 | 6.11% | 0.75 |
+| f00ca69 | 2 | 0.78 | 2.72 | 6.1 | 6.1 | 119 | 283 | 129.6 | 1,095 | 72 | 0.11% | 0.30 |
+| f00ca69 | 3 | 0.83 | 3.49 | 7.0 | 10.9 | 119 | 270 | 132.4 | 1,112 | 90 | 0.18% | 0.31 |
+| 3e51d8f | 1 | 0.48 | 1.60 | 5.8 | 14.2 | 120 | 180 | 148.1 | 1,076 | 84 | 0.14% | 0.30 |
+| 3e51d8f | 2 | 0.46 | 1.54 | 5.4 | 8.6 | 119 | 209 | 142.7 | 1,092 | 76 | 0.12% | 0.29 |
+| 3e51d8f | 3 | 0.46 | 1.50 | 4.7 | 5.6 | 118 | 145 | 139.9 | 1,103 | 78 | 0.10% | 0.28 |
+
+**The difference between the commits is no gain of the servers.** The benchmark connects the nodes of a site directly only if `--executable` names its own binary.
+The confirmations of f00ca69 therefore passed through the delay proxy, and those of 3e51d8f did not. With direct links, the earlier commit c33380eb had a p99 of 1.60 ms too.
+
 ## `polaris` against version 0.4.0
 
 Version 0.4.0 is commit d857da6. The generator and the SDK were those of f00ca69 on both sides. None of the 9.6M checks of a run failed.
@@ -59,3 +77,19 @@ The freezes failed 0.005 to 0.007% of the checks. The freeze of a1 and b1 for 5 
 The benchmark now waits 1.5 s for those two voters to rejoin before it freezes the leader, so these runs do not show that a third fault during the rejoin is tolerated.
 
 In the other fault, site b lost power at second 12 and a1 rebooted 5 s later. Power returned at second 41, and every node decided checks again 3 s later.
+
+## Zones, and VMs without confirmers
+
+Commit 3e51d8f, with the command and the size of [Interfaces and policy](#interfaces-and-policy).
+
+| `--workload` | Failed checks | p50 | p99 | p99.9 | Revoke p99 | CPU per check, µs | Steal, % |
+|---|---|---|---|---|---|---|---|
+| `polaris-vm --zone-rtt 1ms` | 0; 0; 0 | 2.18; 2; 1.98 | 5.57; 3.55; 3.3 | 11.4; 8.7; 6.4 | 123; 118; 118 | 160; 145; 135 | 4.7; 0.2; 0.4 |
+| `polaris --may-freeze` | 0; 0; 0 | 46.6; 46.6; 46.6 | 51.2; 51.2; 52.2 | 55.3; 56.3; 62 | 147; 147; 145 | 116; 109; 108 | 0.5; 0.4; 0.2 |
+| `polaris --may-freeze --interface grpc` | 0; 0; 0 | 47.1; 46.6; 46.6 | 53.8; 52.7; 51.7 | 61.4; 63.5; 66.6 | 145; 147; 145 | 121; 114; 114 | 0.7; 0.3; 0.5 |
+| `polaris --may-freeze --interface json` | 28; 0; 0 | 47.6; 47.1; 47.1 | 78.8; 54.3; 51.7 | 166; 67.6; 65 | 199; 145; 147 | 123; 121; 123 | 3.2; 0.9; 1.5 |
+
+With 1 ms between zones, the median p99 of 3.55 ms misses the target of 3 ms. The p50 is 0.2 ms lower than in [earlier runs](vm-workloads-on-a-quiet-machine.md).
+That is no gain of the servers: the delay proxy now counts its delay from a packet's arrival, which reduced its own error by about as much.
+
+The 28 failed JSON checks were `LATE`, in a run whose generator was 3.4 ms late at p99.

@@ -50,7 +50,8 @@ A later commit, bcf9605e, tests and records the cause of the outage.
 ## `polaris-vm` at full size: 7b3e5770 and c33380eb
 
 3M grants, 240 s and 9.6M checks per run. The replicas had 12 cores, the delay proxy 2 and the generator 18. The generator and the SDK
-were those of c33380eb on both sides, so only the servers differ.
+were those of c33380eb on both sides. **The comparison does not show a gain of the servers,** because only the nodes of c33380eb bypassed the delay proxy within a site.
+That [alone](runs-of-0.5.0.md#polaris-vm) makes a difference of about this size.
 
     grantd bench --executable SERVER_BINARY --workload polaris-vm --duration 240s --write-cost-duration 0s --json
 
