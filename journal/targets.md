@@ -8,13 +8,13 @@ The targets of version 0.5.0, and how far each is met. Figures are medians of th
 |---|---|
 | `polaris` no worse than 0.4.0 | Met at f00ca69 for the [p99, 0.80 against 0.80 ms](measurements/runs-of-0.5.0.md), the p99.9 and revokes. **Missed** for CPU, by 3%. The peak RSS is 5% higher. |
 | `polaris --may-freeze`: no failed check, also at twice the load | Met through the SDK. Twice the load and gRPC had one 30 s run each, at 300,000 grants. |
-| The same through JSON | **Missed.** 4 of 599,878 failed in one short run on a busy machine. |
+| The same through JSON | **Missed:** [28, 0 and 0 checks failed](measurements/runs-of-0.5.0.md) in three short runs at 300,000 grants. |
 | The same: p99 55 ms | Met on a quiet machine: 51.2 to 51.7 ms. An earlier commit had 53, 69 and 60 ms, at 1%, 25% and 17% steal. See [clock-settings](measurements/clock-settings.md). |
 | The same: 1.2 times the CPU of `polaris` | **Not shown.** 1.26 by the medians of the noisy runs, and 1.18 in their one quiet pair. The quiet runs took 101 µs, with no `continuous` run beside them. |
-| `polaris-vm` at 1.5 times the p99 and CPU of `polaris`, with revokes no slower | **Missed** at c33380eb, through the SDK, with no failed check: [p99 1.60 ms, 142 µs and a revoke p99 of 120 ms](measurements/vm-workloads-on-a-quiet-machine.md). That is 1.9 and 1.47 times the 0.84 ms and 96.5 µs of `polaris` at 7b3e5770 in separate runs, whose revoke p99 was 116 ms. |
+| `polaris-vm` at 1.5 times the p99 and CPU of `polaris`, with revokes no slower | **Missed** at 3e51d8f, through the SDK, with no failed check: [p99 1.54 ms, 143 µs and a revoke p99 of 119 ms](measurements/runs-of-0.5.0.md). That is 1.92, 1.58 and 1.04 times `polaris` at f00ca69 in separate runs. The comparisons of `polaris-vm` with earlier commits were biased, because only the older side passed the delay proxy within a site. |
 | The same through the other interfaces | **Missed**, although no check failed. In [20 s runs at 300,000 grants](measurements/runs-of-0.5.0.md#interfaces-and-policy), an agent, gRPC and JSON had 1.3, 3.5 and 3.4 times the p99, and about twice the CPU time. |
-| 3 ms with 1 ms between zones | **Missed:** 3.68 ms, in 60 s runs at 300,000 grants. About 0.15 ms of the median was an error of the delay proxy, which is fixed; the runs were not repeated. |
-| A freeze fails at most 0.01% | Met at 300,000 grants: [0.005 to 0.007%](measurements/runs-of-0.5.0.md#faults) in three runs, without an outage. Not run at 3M. |
+| 3 ms with 1 ms between zones | **Missed:** [3.55 ms](measurements/runs-of-0.5.0.md), at 300,000 grants |
+| A freeze fails at most 0.01% | Met at 300,000 grants: [0.005 to 0.007%](measurements/runs-of-0.5.0.md#faults) in three runs, without an outage. Not run at 3M. A further fault during a voter's rejoin is not covered. |
 | A site's loss and a reboot | Met at 300,000 grants: no outage, no operator, and no revoke over 754 ms. Between continents, the loss of the leader's site stalls a write for up to 2.2 s in the simulator, which **misses** the stated 1 s. |
 | `global --scale 0.1` on one machine | **Missed:** [3.1% of checks were late](measurements/vm-workloads-on-a-quiet-machine.md), p50 was 23 ms and the revoke p99 1.8 s. The 32 cores were probably saturated; no profile was taken. |
 | `global` | **Missed.** [Twelve separate machines](measurements/global-on-separate-machines.md) ran a tenth of the checks and writes with 6,000 hosts, and gave no wrong answer in 24M checks. None failed, the p99 was 41 ms (the no-op server's 35), and the revoke p99 360 ms. With the busiest site lost, 0.010% failed and no revoke took over 1.2 s, but the p99 was 69 ms against 11. At 10,000 writes/s, 0.07 to 0.6% were late and the revoke p99 was 0.6 to 1 s. The machines' descriptor limit excluded 50,000 hosts. |
@@ -44,6 +44,7 @@ The targets of version 0.5.0, and how far each is met. Figures are medians of th
 | Requested access survives a move between teams | Met. It is shortened to the remaining membership. |
 | An independent tester has tried each fix | **Not** the full authorization table, the console, the SDKs' middleware, the proxies' adapters or the refusal of a foreign audit segment. The fixes of people got only a rerun of their scripts. |
 | 100,000 seeds | **Missed:** [3,120 ran on the final protocol](measurements/seeds-of-0.5.0.md), and 28,260 shortly before. They found one wrong interval, which is fixed, and open failures of liveness. |
+| The earlier reproductions | At a3b4879, 180 of 200 pass, and three more on a second run with spare CPU. Five fail and twelve cannot run, as before: documented refusals, open limits, and set-ups for other versions or programs. |
 | Counterparts of the weakened fault tests | All seven, checked independently |
 
 ## Structure

@@ -9,6 +9,8 @@
   Both only start a pre-vote sooner.
 - **Five voters do not have the first fix.** With it, seed 9 of `TestSeeds` draws other faults from its fourth second on, and fails with the [open bug of wide intervals](interval-exceeds-uncertainty-limit.md).
   No election takes part in that failure. It has no fix, and the seeds are not to be changed, so the rule was withdrawn for five voters. To repeat it, remove `hasFiveVoters` from `observeLeadership`.
+- **An independent reviewer objects to that.** The condition has no other reason than that seed, so it has the effect of a changed seed. It stays, because removing it fails the test through a bug that has no fix,
+  and five voters thereby keep the behavior that they had. They also keep the longer stall.
 - **Tests.** `TestVotersCampaignInOrderWhenTheirCandidateExits` and `TestNoCampaignWaitsForAVoterThatFailedWithTheLeader`, each with a mutant.
 
 The table has the worst of 24 seeds, or 48 in the last rows. In each, the leader and one other voter lose their power, crash or stop, up to 300 ms apart, under 20 revokes a second.
@@ -28,5 +30,3 @@ The run on real processes that killed voters of two different sites was not repr
 
 After the leader's timeout, the pre-vote, the vote, the first entry and its release each take a round trip between the two remaining sites. At 300 ms that alone is 1.2 s.
 The test is `TestKnownIssueLossOfADistantLeaderSiteStallsWritesForOverASecond`.
-- **An independent reviewer objects to that.** The condition has no other reason than that seed, so it has the effect of a changed seed. It stays, because removing it fails the test through a bug that has no fix,
-  and five voters thereby keep the behavior that they had. They also keep the longer stall.
