@@ -11,8 +11,13 @@ It records the clients' requests and answers on a dev cluster for 140 s, under l
 | Six, with one confirmer | `may-freeze` | 103,361 | 148,507 | 12 |
 
 The four runs at a3b4879 had no violation. At 4ab228e, the run of five `may-freeze` voters reported two calls of `Explain` while writes stalled. Their decision was `EXPIRED`, which was right,
-but the candidate grant had `VALIDITY_UNCERTAIN`, where the checker expects `EXPIRED`. The code does that on purpose while a delayed renewal is possible. That reading is the product author's, not the tester's.
+but the candidate grant had `VALIDITY_UNCERTAIN`, where the checker expects `EXPIRED`. The code does that on purpose while a delayed renewal is possible.
 
-Thirteen runs at f00ca69 had no wrong answer or lost write. Some broke the checker's limits on time, at 30 to 45% steal.
+Thirteen runs at f00ca69 had no wrong answer or lost write. Some broke the checker's limits on time, at 30 to 45% steal: three sessions ended 1.1 to 2.4 s after a revoke's acknowledgement, where 1 s is promised,
+writes stalled for up to 4.6 s, and one recovery took 32 s. The checker's model was corrected twice to documented behavior: the revocation of a named requester's access, and the counts of a removal without a clock.
 
-Thirteen scripted procedures on a reduced membership passed at f00ca69 and again afterwards. They cover backups and restores, the rotation of keys and of the authority, the replacement of machines, and a data loss.
+Thirteen scripted procedures on a reduced membership passed at f00ca69 and at 4ab228e. They cover backups and restores, the rotation of keys and of the authority, the replacement of machines, and a data loss.
+
+A dev cluster's `template.json` lacks its check replicas, so `backup verify --nodes-from` refuses a backup that one of them signed. That is not fixed.
+
+The runs do not cover tenants' name prefixes, scoped auditors, grants to everyone, delegations in atomic batches, memory images, or policy during an upgrade.
