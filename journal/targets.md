@@ -43,7 +43,7 @@ The targets of version 0.5.0, and how far each is met. Figures are medians of th
 | Open | The rows under "Open bugs" in [the known issues](../docs/known-issues.md), and two versions of an entry after reboots. Those that depend only on speed or on Kubernetes have no expected-failure test. |
 | Requested access survives a move between teams | Met. It is shortened to the remaining membership. |
 | An independent tester has tried each fix | **Not** the full authorization table, the console, the SDKs' middleware, the proxies' adapters or the refusal of a foreign audit segment. The fixes of people got only a rerun of their scripts. |
-| 100,000 seeds | **Missed:** [3,120 ran on the final protocol](measurements/seeds-of-0.5.0.md), and 28,260 shortly before. They found one wrong interval, which is fixed, and open failures of liveness. |
+| 100,000 seeds | **Missed:** [8,880 ran on the final protocol](measurements/seeds-of-0.5.0.md), and 28,260 shortly before. They found one wrong interval, which is fixed, open failures of liveness, and one floor that was 74 ms ahead while three or more witnesses stepped, which is unexamined. |
 | The earlier reproductions | At a3b4879, 180 of 200 pass, and three more on a second run with spare CPU. Five fail and twelve cannot run, as before: documented refusals, open limits, and set-ups for other versions or programs. |
 | Counterparts of the weakened fault tests | All seven, checked independently |
 
