@@ -1,7 +1,7 @@
 package model
 
 // LatestClusterFormat is the newest cluster format that this program knows. Package migration defines the formats.
-const LatestClusterFormat = 5
+const LatestClusterFormat = 6
 
 // SavedMark is a copy of the disk mark that survives a reboot.
 type SavedMark struct {

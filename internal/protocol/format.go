@@ -11,7 +11,7 @@ import (
 )
 
 const upgradeAction = "Stop every node, and start each with this version. " +
-	"A rolling upgrade works only from version 0.4.0 in cluster format 4."
+	"A rolling upgrade works only from version 0.4.0 or later, in cluster format 4 or later."
 
 // needsMigration reports whether the applied state has a format in which this version does not serve. Such a node
 // holds no Raft ID, so it waits for a cold start, whose entry raises the format, or for a peer's newer state.

@@ -43,7 +43,7 @@ func findUnavailableFeature(s *tables.Summary, write *pb.Write) (feature string,
 		return kind.Name, migration.Format(kind.MinFormat)
 	}
 	op := newOperation(write)
-	if op, hasFeatures := op.(format5Operation); hasFeatures && op.FindFormat5Feature() != "" {
+	if op, hasFeatures := op.(format5Operation); hasFeatures && current < migration.Format5 && op.FindFormat5Feature() != "" {
 		return op.FindFormat5Feature(), migration.Format5
 	}
 	if op, hasFeatures := op.(format4Operation); hasFeatures && current < migration.Format4 && op.FindFormat4Feature() != "" {

@@ -18,6 +18,7 @@ const (
 	Format3
 	Format4
 	Format5
+	Format6
 
 	// MinServingFormat is the oldest format in which this program serves, which a rolling upgrade needs.
 	// It applies the rules of older formats only to replay a log that an earlier version wrote.
