@@ -111,6 +111,7 @@ func writeFixture(t *testing.T, directory string) {
 	writeFormat3History(t, disk)
 	writeFormat4History(t, disk)
 	writeFormat5History(t, disk)
+	writeFormat6History(t, disk)
 	testutil.RequireNoError(t, disk.Compact(math.MaxUint64))
 
 	// The tail has a committed entry and one that is not.

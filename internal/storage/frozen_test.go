@@ -43,6 +43,7 @@ var frozenFormats = map[migration.Format]frozenFormat{
 	migration.Format3: {addedEntryCount: format3EntryCount, addedRecordCount: format3RecordCount, verifyAdditions: verifyFormat3State},
 	migration.Format4: {addedEntryCount: format4EntryCount, addedRecordCount: format4RecordCount, verifyAdditions: verifyFormat4State},
 	migration.Format5: {addedEntryCount: format5EntryCount, addedRecordCount: format5RecordCount, verifyAdditions: verifyFormat5State},
+	migration.Format6: {addedEntryCount: format6EntryCount, addedRecordCount: format6RecordCount, verifyAdditions: verifyFormat5State},
 }
 
 // TestFrozenFixturesStayReadable must pass with every later version. If it fails,

@@ -14,10 +14,9 @@ import (
 )
 
 func TestUpgradedClusterGrowsToSixVoters(t *testing.T) {
-	skipWithoutPreviousVersion(t)
 	// The third check replica is in the site that has one voter.
 	const sixthVoter = "r3"
-	runScenario(t, scenarioOptions{cluster: devcluster.Options{Executable: *previousExecutable, CheckReplicas: 3}}, func(s *scenario) {
+	runFromPreviousReleases(t, devcluster.Options{CheckReplicas: 3}, func(s *scenario, _ release) {
 		nodes, sixVoters := s.cluster.ListNodeNames(), append(slices.Clone(voters), sixthVoter)
 		waitForMembers := func(expected ...string) {
 			for _, node := range expected {

@@ -102,10 +102,9 @@ func (p scimProvider) requireAccess(expected bool, userNames ...string) {
 }
 
 func TestMixedVersionsOffboardThroughSCIM(t *testing.T) {
-	skipWithoutPreviousVersion(t)
-	runScenario(t, scenarioOptions{cluster: devcluster.Options{Executable: *previousExecutable}}, func(s *scenario) {
+	runFromPreviousReleases(t, devcluster.Options{}, func(s *scenario, previous release) {
 		p := newSCIMProvider(s)
-		s.restartWithExecutable(*previousExecutable, voters[0])
+		s.restartWithExecutable(previous.executable, voters[0])
 		// This node applies the writes of the previous release's handler, and must reach the same audit chain.
 		s.restartWithExecutable(harness.GetExecutable(t), voters[1])
 		group := "Groups/" + p.createResource("Group", `"displayName": "provisioned"`)

@@ -4,6 +4,7 @@ package faults
 
 import (
 	"bytes"
+	"encoding/json"
 	"flag"
 	"fmt"
 	"os"
@@ -25,17 +26,34 @@ import (
 )
 
 var (
-	previousExecutable = flag.String("previous-executable", "", "the absolute path of grantd 0.4.0, for the rolling upgrade")
-	olderExecutables   = flag.String("older-executables", "", "the comma-separated absolute paths of the versions of grantd before 0.4.0")
+	previousExecutables = flag.String("previous-executables", "", "the comma-separated absolute paths of grantd 0.4.0 and later releases")
+	olderExecutables    = flag.String("older-executables", "", "the comma-separated absolute paths of the versions of grantd before 0.4.0")
 )
 
-// previousFormat is the cluster format of previousExecutable.
-const previousFormat = migration.MinServingFormat
+// release is a version from which a cluster upgrades while it serves.
+type release struct {
+	executable string
+	format     migration.Format
+}
 
-func skipWithoutPreviousVersion(t *testing.T) {
-	t.Helper()
-	if *previousExecutable == "" {
-		t.Skip("-previous-executable is not set")
+// runFromPreviousReleases runs test once for each of -previous-executables, on a cluster that starts with that release.
+func runFromPreviousReleases(t *testing.T, options devcluster.Options, test func(s *scenario, previous release)) {
+	if *previousExecutables == "" {
+		t.Skip("-previous-executables is not set")
+	}
+	t.Parallel()
+	for executable := range strings.SplitSeq(*previousExecutables, ",") {
+		output, err := exec.CommandContext(t.Context(), executable, "version", "--json").Output()
+		harness.RequireNoError(t, err)
+		var version struct {
+			Format migration.Format `json:"disk_format"`
+		}
+		harness.RequireNoError(t, json.Unmarshal(output, &version))
+		t.Run(fmt.Sprint("format-", version.Format), func(t *testing.T) {
+			scenarioOptions := scenarioOptions{cluster: options}
+			scenarioOptions.cluster.Executable = executable
+			runScenario(t, scenarioOptions, func(s *scenario) { test(s, release{executable: executable, format: version.Format}) })
+		})
 	}
 }
 
@@ -92,12 +110,12 @@ func (s *scenario) requireClusterFormat(expected migration.Format, nodes ...stri
 }
 
 // requireRollbackRefused fails unless the previous release refuses the disk of node, and leaves it current.
-func (s *scenario) requireRollbackRefused(node string) {
+func (s *scenario) requireRollbackRefused(previous release, node string) {
 	s.t.Helper()
 	previousIDs := s.getRaftIDs(node)
 	s.inject("stop %s", node)
 	configPath := filepath.Join(s.cluster.Directory, "nodes", node, "config.json")
-	output, err := exec.CommandContext(harness.NewContext(s.t), *previousExecutable, "serve", "--config", configPath).CombinedOutput()
+	output, err := exec.CommandContext(harness.NewContext(s.t), previous.executable, "serve", "--config", configPath).CombinedOutput()
 	if expected := fmt.Sprint("format version ", migration.LatestFormat); err == nil || !bytes.Contains(output, []byte(expected)) {
 		s.t.Fatalf("the previous release ended with %v, expected an error that contains %q:\n%s", err, expected, output)
 	}
@@ -106,8 +124,7 @@ func (s *scenario) requireRollbackRefused(node string) {
 }
 
 func TestRollingUpgradeAndRollbackFailNoCheck(t *testing.T) {
-	skipWithoutPreviousVersion(t)
-	runScenario(t, scenarioOptions{cluster: devcluster.Options{Executable: *previousExecutable, CheckReplicas: 1}}, func(s *scenario) {
+	runFromPreviousReleases(t, devcluster.Options{CheckReplicas: 1}, func(s *scenario, previous release) {
 		parent := s.requireParent()
 		s.requireGrants(20_000, func() *pb.Write { return newDelegation(parent) })
 		for _, site := range devcluster.Sites {
@@ -115,25 +132,24 @@ func TestRollingUpgradeAndRollbackFailNoCheck(t *testing.T) {
 		}
 		// The check replica runs the previous release, so the cluster format cannot rise.
 		s.restartWithExecutable(harness.GetExecutable(t), voters...)
-		s.requireClusterFormat(previousFormat, voters...)
-		s.restartWithExecutable(*previousExecutable, voters...)
+		s.requireClusterFormat(previous.format, voters...)
+		s.restartWithExecutable(previous.executable, voters...)
 
 		// A voter is last, so the format rises while that voter catches up.
 		s.restartWithExecutable(harness.GetExecutable(t), checkReplica)
 		s.restartWithExecutable(harness.GetExecutable(t), voters...)
 		s.requireClusterFormat(migration.LatestFormat, s.cluster.ListNodeNames()...)
-		s.requireRollbackRefused("c1")
+		s.requireRollbackRefused(previous, "c1")
 		s.requireService(s.cluster.ListNodeNames()...)
 		s.requireSameAuditChain()
 	})
 }
 
 func TestMixedVersionsRecoverLostDisks(t *testing.T) {
-	skipWithoutPreviousVersion(t)
-	runScenario(t, scenarioOptions{cluster: devcluster.Options{Executable: *previousExecutable}}, func(s *scenario) {
+	runFromPreviousReleases(t, devcluster.Options{}, func(s *scenario, previous release) {
 		parent := s.requireParent()
 		sample := s.requireGrants(100_000, func() *pb.Write { return newDelegation(parent) })
-		executables := []string{harness.GetExecutable(t), *previousExecutable}
+		executables := []string{harness.GetExecutable(t), previous.executable}
 		// The dev cluster of an earlier release omits this declaration, without which five reboots need an operator.
 		s.updateConfigs(func(c *config.Config) { c.MaxUnconfirmedOutage = new(config.Duration(c.GetMaxUnconfirmedOutage())) })
 		// Each version sends an image to the other in site a, and coordinates a cold start as a1.
@@ -148,15 +164,14 @@ func TestMixedVersionsRecoverLostDisks(t *testing.T) {
 			s.inject("wipe-disk a2")
 			s.requireService(voters...)
 			s.requireReason(sample[round], pb.Reason_ALLOWED, voters...)
-			s.requireClusterFormat(previousFormat, voters...)
+			s.requireClusterFormat(previous.format, voters...)
 			s.requireSameAuditChain()
 		}
 	})
 }
 
 func TestReplicasUpgradeBesideTheirOldWitnesses(t *testing.T) {
-	skipWithoutPreviousVersion(t)
-	runScenario(t, scenarioOptions{cluster: devcluster.Options{Executable: *previousExecutable}}, func(s *scenario) {
+	runFromPreviousReleases(t, devcluster.Options{}, func(s *scenario, _ release) {
 		previousIDs := s.getRaftIDs(voters...)
 		s.selectExecutable(harness.GetExecutable(t))
 		for _, node := range voters {

@@ -103,3 +103,9 @@ func TestPolicyNeedsFormat5(t *testing.T) {
 		statetest.RequireReason(t, state.CheckFormat(f.Machine.GetSummary(), f.ParseWrite("%s", text)), apierror.FailedPrecondition, "format 5")
 	}
 }
+
+func TestFormat5KeepsItsFieldsBesideALaterFormat(t *testing.T) {
+	f := statetest.NewFixtureOfFormat(t, migration.Format5)
+	write := f.ParseWrite(grantFormat, `group: "*"`)
+	statetest.RequireReason(t, state.CheckFormat(f.Machine.GetSummary(), write), statetest.Succeeded)
+}
