@@ -3,8 +3,10 @@ package server
 import (
 	"context"
 	"fmt"
+	"io"
 	"log/slog"
 	"math"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -214,6 +216,21 @@ func TestDecisionLogReceivesChecks(t *testing.T) {
 	} {
 		if content := string(requireValue(os.ReadFile(path))); !strings.Contains(content, expected) {
 			t.Errorf("the log is %s, expected it to contain %s", content, expected)
+		}
+	}
+}
+
+func TestJSONWatchAcceptsLongAndChunkedBodies(t *testing.T) {
+	f, _ := startWatchFixture(t)
+	c := f.newClient("admin")
+	for name, body := range map[string]io.Reader{
+		"chunked": io.MultiReader(strings.NewReader("{}")),
+		"long":    strings.NewReader("{" + strings.Repeat(" ", 100<<10) + "}"),
+	} {
+		response := requireValue(c.httpClient.Do(requireValue(http.NewRequestWithContext(t.Context(), http.MethodPost, c.httpURL+"/v1/watch", body))))
+		_ = response.Body.Close()
+		if response.StatusCode != http.StatusOK {
+			t.Errorf("the %s body got status %d, expected 200", name, response.StatusCode)
 		}
 	}
 }

@@ -165,7 +165,7 @@ func getCredentials(request *http.Request) authn.Credentials {
 }
 
 func (s *Server) newHTTPServer(logger *slog.Logger) *http.Server {
-	return &http.Server{
+	server := &http.Server{
 		Handler:           http.HandlerFunc(s.serveHTTP),
 		ConnContext:       newConnectionContext,
 		ConnState:         s.keepAlive.observeConnectionState,
@@ -180,6 +180,9 @@ func (s *Server) newHTTPServer(logger *slog.Logger) *http.Server {
 		// Anonymous clients can cause these messages at will, such as by failing a handshake.
 		ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
 	}
+	// The HTTP/2 server in net/http of Go 1.26 resizes its HPACK table while another goroutine encodes with it, which ends the process.
+	_ = http2.ConfigureServer(server, nil) // It fails only for the cipher suites of a TLSConfig, and server has none.
+	return server
 }
 
 func (s *Server) addRoute(httpMethod, path string, handler routeHandler) {

@@ -38,7 +38,7 @@ func (s *Server) serveJSONWatch(writer http.ResponseWriter, httpRequest *http.Re
 			return apierror.NewInvalid("query", "is not accepted; send the cursor in the JSON body")
 		}
 		request := &pb.WatchRequest{}
-		body, failure := ReadBody(httpRequest)
+		body, failure := ReadBody(httpRequest.WithContext(ctx))
 		if failure == nil {
 			failure = codec.JSON{}.Decode(body, request)
 		}
