@@ -75,7 +75,7 @@ func (m *Machine) applyTransaction(entries []Entry, applied *Applied) []Entry {
 		m.applyEntry(t, entries[0], applied)
 		t.FinishEntry()
 		entries = entries[1:]
-		if t.Summary.IsPurgeDue() || len(entries) > 0 && entries[0].Data.GetClusterFormat() != 0 {
+		if t.IsFull() || t.Summary.IsPurgeDue() || len(entries) > 0 && entries[0].Data.GetClusterFormat() != 0 {
 			break
 		}
 	}

@@ -32,6 +32,8 @@ func (m *Machine) EstimateSteps(key CostKey, write *pb.Write) int {
 			searchStepCount += atomicStepCount + m.EstimateSteps(key, step)
 		}
 		return 2 * searchStepCount // The steps run twice.
+	case *pb.Write_PutActionSet, *pb.Write_DeleteGroup, *pb.Write_Deprovision, *pb.Write_PutDenyRule, *pb.Write_DeleteDenyRule:
+		return estimatePolicySteps(m.GetSummary(), write)
 	case *pb.Write_Delegate:
 		if !key.IsRepeat {
 			parentID, _ := model.ParseID(request.Delegate.GetParentGrantId())

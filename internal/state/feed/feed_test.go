@@ -82,3 +82,28 @@ func TestApplyChangeRefusesARecordWithAnUnknownField(t *testing.T) {
 	testutil.RequireEqual(t, "error", ApplyChange(target, encoded), ErrUnknownChange)
 	testutil.RequireEqual(t, "grant count", target.GetGrantCount(), 0)
 }
+
+func TestEntryBeyondTheLogSizeEndsEarlierCursors(t *testing.T) {
+	log, target := NewLog(Cursor{Index: 1}, 1<<10), index.New()
+	recorded := NewIndex(target, log)
+	addGrants := func(logIndex uint64, count int) {
+		for position := range count {
+			recorded.Add(model.Record{
+				ID: model.NewID(logIndex, position+1, [16]byte{}), Subject: "alice", ExpiresAt: model.MaxTime,
+				Permission: model.Permission{Resource: "docs/a", Actions: []string{"read"}},
+			})
+		}
+		recorded.FinishEntry(Cursor{Index: logIndex})
+	}
+	addGrants(2, 100)
+	addGrants(3, 1)
+	if _, err := log.ReadEntries(Cursor{Index: 1}, 3); !errors.Is(err, ErrCursorUnknown) {
+		t.Errorf("the cursor before the dropped entry got %v, expected ErrCursorUnknown", err)
+	}
+	if entries, err := log.ReadEntries(Cursor{Index: 2}, 3); err != nil || len(entries) != 1 || len(entries[0].Changes) != 1 {
+		t.Errorf("the cursor after the dropped entry got %v and %v, expected one change", entries, err)
+	}
+	if target.GetGrantCount() != 101 {
+		t.Errorf("the index has %d grants, expected 101", target.GetGrantCount())
+	}
+}

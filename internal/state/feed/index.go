@@ -30,32 +30,46 @@ type Index struct {
 	pending changeList
 }
 
-type changeList []Change
+// changeList collects the changes of one log entry. It drops them once they exceed what log retains.
+type changeList struct {
+	log       *Log
+	changes   []Change
+	size      int
+	isDropped bool
+}
 
-func (*changeList) NeedsChange(model.Pattern) bool { return true }
+func (l *changeList) NeedsChange(model.Pattern) bool { return !l.isDropped }
 
 // AddChange copies change.Resource, whose text may refer to a buffer of the caller.
 func (l *changeList) AddChange(change Change) {
 	change.Resource.Text = strings.Clone(change.Resource.Text)
-	*l = append(*l, change)
+	l.changes = append(l.changes, change)
+	if l.size += change.getSize(); !l.log.canRetain(l.size) {
+		l.changes, l.isDropped = nil, true
+	}
 }
 
 // NewIndex returns the recording form of target, which holds the state at the end of log.
 func NewIndex(target *index.Index, log *Log) *Index {
-	x := &Index{unrecorded: target, log: log}
+	x := &Index{unrecorded: target, log: log, pending: changeList{log: log}}
 	x.Recorder = Recorder{sink: &x.pending, target: target}
 	return x
 }
 
 // NewTrial returns an Index that reads x, and whose writes have no effect.
 func (x *Index) NewTrial() *Index {
-	return &Index{unrecorded: x.unrecorded, Recorder: Recorder{sink: &changeList{}}}
+	return &Index{unrecorded: x.unrecorded, Recorder: Recorder{sink: &changeList{isDropped: true}}}
 }
 
 // FinishEntry appends the writes since the last call to the log, as those of the entry at cursor.
 func (x *Index) FinishEntry(cursor Cursor) {
-	x.log.AppendEntry(Entry{Cursor: cursor, Changes: slices.Clone(x.pending)})
-	x.pending = x.pending[:0]
+	if x.pending.isDropped {
+		x.log.restartAt(cursor)
+	} else {
+		x.log.AppendEntry(Entry{Cursor: cursor, Changes: slices.Clone(x.pending.changes)})
+	}
+	clear(x.pending.changes)
+	x.pending = changeList{log: x.log, changes: x.pending.changes[:0]}
 }
 
 // GetLog returns the recent changes.

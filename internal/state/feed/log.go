@@ -52,10 +52,12 @@ type Entry struct {
 func (e *Entry) getSize() int {
 	size := int(unsafe.Sizeof(*e))
 	for _, change := range e.Changes {
-		size += int(unsafe.Sizeof(change)) + len(change.Resource.Text) + len(change.Encoded)
+		size += change.getSize()
 	}
 	return size
 }
+
+func (c Change) getSize() int { return int(unsafe.Sizeof(c)) + len(c.Resource.Text) + len(c.Encoded) }
 
 // Log holds the changes of the latest log entries in memory. Every replica keeps one,
 // with or without agents, so that the agents of a failed parent resume elsewhere
@@ -85,12 +87,32 @@ func (l *Log) AppendEntry(entry Entry) {
 	l.dropOldestEntries()
 }
 
-func (l *Log) dropOldestEntries() {
-	maxSize := l.maxSize
-	if l.extensionCount > 0 {
-		maxSize *= extensionFactor
+// restartAt drops all entries, and continues after base.
+func (l *Log) restartAt(base Cursor) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.base, l.entries, l.size = base, nil, 0
+}
+
+// canRetain reports whether an entry of size is within the size limit.
+func (l *Log) canRetain(size int) bool {
+	if size <= l.maxSize {
+		return true
 	}
-	for ; l.size > maxSize; l.entries = l.entries[1:] {
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	return size <= l.getSizeLimit()
+}
+
+func (l *Log) getSizeLimit() int {
+	if l.extensionCount > 0 {
+		return l.maxSize * extensionFactor
+	}
+	return l.maxSize
+}
+
+func (l *Log) dropOldestEntries() {
+	for ; l.size > l.getSizeLimit(); l.entries = l.entries[1:] {
 		l.base = l.entries[0].Cursor
 		l.size -= l.entries[0].getSize()
 	}

@@ -25,7 +25,7 @@ func NewRecorder(sink Sink) *Recorder { return &Recorder{sink: sink} }
 
 // Add records index.Index.Add. Memberships and the roots of entitlements have no resource, so all scopes get them.
 func (r *Recorder) Add(record model.Record) {
-	if resource := record.GetPattern(); r.sink.NeedsChange(resource) {
+	if resource := record.GetPattern(); r.target != nil || r.sink.NeedsChange(resource) {
 		r.recordChange(resource, &wire.IndexChange{Kind: &wire.IndexChange_Add{Add: encodeRecord(&record)}})
 	}
 }
@@ -88,6 +88,9 @@ func (r *Recorder) recordGlobalChange(change *wire.IndexChange) {
 func (r *Recorder) recordChange(resource model.Pattern, change *wire.IndexChange) {
 	if r.target != nil {
 		applyDecoded(r.target, change)
+	}
+	if !r.sink.NeedsChange(resource) {
+		return
 	}
 	encoded, _ := change.MarshalVT() // The generated encoder has no failing case for this message.
 	r.sink.AddChange(Change{Resource: resource, Encoded: encoded})

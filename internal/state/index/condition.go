@@ -47,7 +47,7 @@ func (w *ConditionWriter) PutCondition(next model.Condition) {
 	if next.Expression != "" {
 		version.expression = x.acquireName(expressionPrefix+next.Expression, x.hasher.hashText(expressionPrefix+next.Expression))
 	}
-	version.requiredGroups.acquireNames(x, model.GetGroupKey(""), next.RequiredGroups)
+	version.requiredGroups.acquireNames(x, model.GetGroupKey(""), next.RequiredGroups, nil)
 	version.previous.Store(head.latest.Load())
 	if head.latest.Swap(uint32(ref)) != 0 {
 		x.releaseName(name) // The first version holds the name.

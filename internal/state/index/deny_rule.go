@@ -71,13 +71,21 @@ func (w *DenyRuleWriter) AddDenyRule(rule model.DenyRule) {
 	stored.name = x.acquireName(rule.Name, x.hasher.hashText(rule.Name))
 	stored.resource = x.acquireName(rule.Resource, x.hasher.hashText(rule.Resource))
 	stored.hasAllActions = slices.Contains(rule.Actions, model.AllActions)
-	stored.actions.acquireNames(x, "", rule.Actions)
-	stored.exceptGroups.acquireNames(x, model.GetGroupKey(""), rule.ExceptGroups)
+	// The version that ended last is usually the one that rule replaces.
+	var earlierActions *nameSet
+	if endedCount := len(w.endedVersions); endedCount > 0 {
+		earlierActions = &x.arena.getDenyRule(w.endedVersions[endedCount-1]).actions
+	}
+	stored.actions.acquireNames(x, "", rule.Actions, earlierActions)
+	stored.exceptGroups.acquireNames(x, model.GetGroupKey(""), rule.ExceptGroups, nil)
 	shape, patternHash := w.hashRulePattern(stored)
 	x.denyRules.getBucket(patternHash).putElement(&x.arena, compareWithVersion(ref), denyRuleEntry{patternHash, ref})
 	countTemplate(&x.arena, &x.denyRules.shapes, shape, 0, 1)
 	w.currentVersions[rule.Name] = ref
-	x.arena.RecycleBlocks(&x.readers, recycleThreshold)
+	// One version can retire a block for each of its actions, which is more than one call frees.
+	for hasMore, callCount := true, 0; hasMore && callCount < recycleCallsPerReclaim; callCount++ {
+		hasMore = x.arena.RecycleBlocks(&x.readers, recycleThreshold)
+	}
 }
 
 func (w *DenyRuleWriter) hashRulePattern(rule *storedDenyRule) (model.Shape, uint64) {

@@ -41,6 +41,8 @@ type Index struct {
 
 	// The remaining fields belong to the writer.
 	DenyRuleWriter
+	// nameSetShareCounts has, by root, the owners of a nameSet beyond the first.
+	nameSetShareCounts map[reference]int
 	ConditionWriter
 	lastSequence uint64
 	expiries     expiryQueue
@@ -68,6 +70,7 @@ func newIndex(regions *allocator.Memory, zeroed *header) *Index {
 	}
 	x.format = headerFormat
 	x.hasher = newHasher()
+	x.nameSetShareCounts = map[reference]int{}
 	x.DenyRuleWriter = DenyRuleWriter{index: x, currentVersions: map[string]reference{}}
 	x.ConditionWriter = ConditionWriter{index: x}
 	x.cascadeCount.Store(1)

@@ -2,6 +2,7 @@ package index
 
 import (
 	"math/bits"
+	"slices"
 	"sort"
 	"sync/atomic"
 	"unsafe"
@@ -235,4 +236,24 @@ func retireListNode[T any](a *arena, ref reference) {
 		retireListNode[T](a, branch.child)
 	}
 	a.RetireBlock(ref, getListNodeBytes[listBranch[T]](int(node.length)))
+}
+
+// fillList stores elements, which are sorted, in an empty list. Unlike a series of putElement, it retires no node.
+func (l *sortedList[T]) fillList(a *arena, elements []T) {
+	if len(elements) == 0 {
+		return
+	}
+	branches := newBranches[T](a, 0, elements)
+	for height := uint32(1); len(branches) > 1; height++ {
+		branches = newBranches[T](a, height, branches)
+	}
+	l.root.Store(uint32(branches[0].child))
+}
+
+// newBranches stores items in full nodes of height, and returns a branch for each node.
+func newBranches[T, Item any](a *arena, height uint32, items []Item) (branches []listBranch[T]) {
+	for nodeItems := range slices.Chunk(items, maxListNodeLength) {
+		branches = append(branches, newBranch[T](a, newListNode(a, height, nodeItems)))
+	}
+	return branches
 }

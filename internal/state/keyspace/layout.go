@@ -20,6 +20,7 @@ import (
 //	M item                             pb.OwnedItem
 //	N                                  pb.DenyRule: only changed_index, that of the last end of a deny rule or a condition
 //	N name                             pb.DenyRule
+//	N name 0x00                        pb.DenyRule: only except_groups and changed_index, which replace the rule's after a group's deletion
 //	O name                             pb.Condition
 //	Q subject                          wire.StoredQuota
 //	R due second(8) ID                 wire.StoredPurgeFrame: a revocation to purge

@@ -4,14 +4,29 @@ import (
 	"slices"
 	"strings"
 
-	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/state/keyspace"
+	"polaris.example/grantd/internal/state/metering"
+	"polaris.example/grantd/internal/state/migration"
 )
 
 func newDenyRuleKey(name string) []byte { return []byte(string(keyspace.PrefixDenyRule) + name) }
+
+// exceptionsSuffix follows the name of a rule in the key of its remaining exceptions, which therefore sorts directly after the rule's.
+const exceptionsSuffix = "\x00"
+
+// CopyDenyRule returns a copy that shares the lists of rule. The caller may replace them, and must not modify them.
+func CopyDenyRule(rule *pb.DenyRule) *pb.DenyRule {
+	copied := &pb.DenyRule{}
+	rule.ProtoReflect().Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
+		copied.ProtoReflect().Set(field, value)
+		return true
+	})
+	return copied
+}
 
 // ListDenyRules returns the stored deny rules, expired ones too, sorted by name. The caller must not modify them.
 func (s *Summary) ListDenyRules() []*pb.DenyRule { return s.denyRules }
@@ -35,8 +50,16 @@ func (s *Summary) HasDenyRuleExpired(rule *pb.DenyRule) bool {
 
 func (l loader) loadDenyRules() (rules []*pb.DenyRule) {
 	l.scanRange(getKeyAfter(newDenyRuleKey("")), []byte{keyspace.PrefixDenyRule + 1}, func(key, value []byte) bool {
-		rules = append(rules, &pb.DenyRule{})
-		return l.decodeValue(key, value, rules[len(rules)-1])
+		stored := &pb.DenyRule{}
+		if !l.decodeValue(key, value, stored) {
+			return false
+		}
+		if last := len(rules) - 1; last >= 0 && string(key[1:]) == rules[last].Name+exceptionsSuffix {
+			rules[last].ExceptGroups, rules[last].ChangedIndex = stored.ExceptGroups, stored.ChangedIndex
+		} else {
+			rules = append(rules, stored)
+		}
+		return true
 	})
 	return rules
 }
@@ -65,6 +88,42 @@ type DenyRuleWriter struct{ transaction *Transaction }
 
 // PutDenyRule creates or replaces a rule. It retains rule, and sets its ChangedIndex.
 func (w DenyRuleWriter) PutDenyRule(rule *pb.DenyRule) {
+	w.addVersion(rule)
+	w.storeRule(rule.Name, rule)
+}
+
+// storeRule replaces the stored form of the rule with name, or deletes it if rule is nil.
+func (w DenyRuleWriter) storeRule(name string, rule *pb.DenyRule) {
+	w.deferValue(name, rule)
+	if w.transaction.HasRule(migration.RemainingExceptionsAreStoredApart) {
+		w.deferValue(name+exceptionsSuffix, nil)
+	}
+}
+
+// deferValue sets a key, or deletes it if value is nil, when the transaction ends. Only a load reads these keys,
+// and a transaction can change a rule of 128 KiB a thousand times, so it encodes only the last version.
+func (w DenyRuleWriter) deferValue(keyName string, value *pb.DenyRule) {
+	t := w.transaction
+	if t.deferredDenyRules == nil {
+		t.deferredDenyRules = map[string]*pb.DenyRule{}
+	}
+	t.deferredBytes += value.SizeVT() - t.deferredDenyRules[keyName].SizeVT()
+	t.deferredDenyRules[keyName] = value
+	t.Meter.CountSteps(metering.StepsPerChange + value.SizeVT()/metering.BytesPerStep)
+}
+
+// putDeferredValues may add its changes in any order, because fillBatch sorts them.
+func (w DenyRuleWriter) putDeferredValues() {
+	t := w.transaction
+	for keyName, value := range t.deferredDenyRules {
+		encoded, err := value.MarshalVT()
+		t.SetError(err)
+		t.changes = append(t.changes, change{key: newDenyRuleKey(keyName), value: encoded, isDelete: value == nil})
+	}
+}
+
+// addVersion is PutDenyRule without the store.
+func (w DenyRuleWriter) addVersion(rule *pb.DenyRule) {
 	t := w.transaction
 	rule.ChangedIndex = t.Summary.Index
 	rules := w.getMutableRules()
@@ -74,7 +133,7 @@ func (w DenyRuleWriter) PutDenyRule(rule *pb.DenyRule) {
 	} else {
 		t.Summary.denyRules = slices.Insert(rules, position, rule)
 	}
-	t.putValue(newDenyRuleKey(rule.Name), rule)
+	t.Meter.CountSteps(metering.StepsPerAction * len(rule.Actions))
 	t.index.AddDenyRule(ToIndexedDenyRule(rule))
 }
 
@@ -87,7 +146,7 @@ func (w DenyRuleWriter) DeleteDenyRules(isDeleted func(*pb.DenyRule) bool) {
 			return false
 		}
 		w.endVersion(rule)
-		t.deleteKey(newDenyRuleKey(rule.Name))
+		w.storeRule(rule.Name, nil)
 		return true
 	})
 }
@@ -97,9 +156,16 @@ func (w DenyRuleWriter) removeExceptGroup(group string) {
 	rules := w.transaction.Summary.denyRules
 	w.transaction.Meter.CountSteps(len(rules))
 	for _, rule := range rules {
-		if position, isExcepted := slices.BinarySearch(rule.ExceptGroups, group); isExcepted {
-			next := proto.CloneOf(rule)
-			next.ExceptGroups = slices.Delete(next.ExceptGroups, position, position+1)
+		position, isExcepted := slices.BinarySearch(rule.ExceptGroups, group)
+		if !isExcepted {
+			continue
+		}
+		next := CopyDenyRule(rule)
+		next.ExceptGroups = slices.Concat(rule.ExceptGroups[:position], rule.ExceptGroups[position+1:])
+		if w.transaction.HasRule(migration.RemainingExceptionsAreStoredApart) {
+			w.addVersion(next)
+			w.deferValue(next.Name+exceptionsSuffix, &pb.DenyRule{ExceptGroups: next.ExceptGroups, ChangedIndex: next.ChangedIndex})
+		} else {
 			w.PutDenyRule(next)
 		}
 	}
@@ -107,7 +173,7 @@ func (w DenyRuleWriter) removeExceptGroup(group string) {
 
 // recordPolicyEnd stores the index at which a deny rule or a condition has left the store.
 func (w DenyRuleWriter) recordPolicyEnd() {
-	w.transaction.putValue(newDenyRuleKey(""), &pb.DenyRule{ChangedIndex: w.transaction.Summary.Index})
+	w.deferValue("", &pb.DenyRule{ChangedIndex: w.transaction.Summary.Index})
 }
 
 func (w DenyRuleWriter) endVersion(rule *pb.DenyRule) {
@@ -129,9 +195,9 @@ func (w RestoreWriter) keepDenyRulesStarted() {
 	t := w.transaction
 	for _, rule := range t.Summary.denyRules {
 		if rule.NotBefore != nil && model.TimeFromProto(rule.NotBefore) <= t.Summary.Floor {
-			next := proto.CloneOf(rule)
+			next := CopyDenyRule(rule)
 			next.NotBefore = nil
-			t.putValue(newDenyRuleKey(rule.Name), next)
+			t.DenyRules.storeRule(rule.Name, next)
 		}
 	}
 }

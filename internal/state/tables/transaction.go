@@ -7,6 +7,7 @@ import (
 	"slices"
 	"unsafe"
 
+	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/model/evidence"
@@ -44,6 +45,9 @@ type Transaction struct {
 	batch kv.Batch
 	// importCache is nil until getImportCache.
 	importCache *importCache
+	// deferredDenyRules has the arguments of DenyRuleWriter.deferValue, and deferredBytes is their encoded size.
+	deferredDenyRules map[string]*pb.DenyRule
+	deferredBytes     int
 
 	// writerStepCount is the last result of index.GetWriterStepCount.
 	writerStepCount int
@@ -111,9 +115,13 @@ func (t *Transaction) BeginEntry(index, term uint64, hash [32]byte) {
 // FinishEntry publishes the entry's changes of the check index to the feed.
 func (t *Transaction) FinishEntry() { t.index.FinishEntry(t.Summary.GetCursor()) }
 
+// IsFull reports whether the transaction holds so much memory that the next entry must start another.
+func (t *Transaction) IsFull() bool { return t.bytes.GetCapacity()+t.deferredBytes > 2*maxReusedBytes }
+
 // FinishBatch ends the transaction. It returns the batch to commit, or the first storage failure.
 func (t *Transaction) FinishBatch() (kv.Batch, error) {
 	t.putProgress()
+	t.DenyRules.putDeferredValues()
 	if t.err != nil {
 		return nil, t.err
 	}

@@ -1,7 +1,7 @@
 package denyrules
 
 import (
-	"google.golang.org/protobuf/proto"
+	"slices"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
@@ -9,6 +9,7 @@ import (
 	"polaris.example/grantd/internal/state/entity"
 	"polaris.example/grantd/internal/state/execution"
 	"polaris.example/grantd/internal/state/metering"
+	"polaris.example/grantd/internal/state/tables"
 )
 
 const (
@@ -30,14 +31,15 @@ func checkActionCount(rule *pb.DenyRule) *apierror.Error {
 // No rule loses an action through a set, because a removal from a set is a revocation, which must not add access.
 func AddSetActions(e *execution.Context, set string, actions []string) (names []string, refusal *apierror.Error) {
 	var changed []*pb.DenyRule
+	actions = model.CanonicalizeActions(actions)
 	e.Meter.CountSteps(len(e.Summary.ListDenyRules()))
 	for _, rule := range e.Summary.ListDenyRules() {
 		if !entity.ContainsSorted(rule.ActionSets, set) || e.Summary.HasDenyRuleExpired(rule) {
 			continue
 		}
-		next := proto.CloneOf(rule)
-		next.Actions = model.CanonicalizeActions(append(next.Actions, actions...))
-		e.Meter.CountSteps(metering.StepsPerAction * len(next.Actions))
+		next := tables.CopyDenyRule(rule)
+		next.Actions = mergeActions(rule.Actions, actions)
+		e.Meter.CountSteps(metering.StepsPerAction * len(actions))
 		if refusal := checkActionCount(next); refusal != nil {
 			return nil, refusal
 		}
@@ -49,4 +51,22 @@ func AddSetActions(e *execution.Context, set string, actions []string) (names []
 		e.DenyRules.PutDenyRule(rule)
 	}
 	return names, nil
+}
+
+// mergeActions returns the union of two sorted lists. That is present itself if it has all of added.
+func mergeActions(present, added []string) []string {
+	var merged []string
+	remaining := present
+	for _, action := range added {
+		if position, isPresent := slices.BinarySearch(remaining, action); !isPresent {
+			if merged == nil {
+				merged = make([]string, 0, len(present)+len(added))
+			}
+			merged, remaining = append(append(merged, remaining[:position]...), action), remaining[position:]
+		}
+	}
+	if merged == nil {
+		return present
+	}
+	return append(merged, remaining...)
 }
