@@ -227,7 +227,10 @@ func TestJSONWatchAcceptsLongAndChunkedBodies(t *testing.T) {
 		"chunked": io.MultiReader(strings.NewReader("{}")),
 		"long":    strings.NewReader("{" + strings.Repeat(" ", 100<<10) + "}"),
 	} {
-		response := requireValue(c.httpClient.Do(requireValue(http.NewRequestWithContext(t.Context(), http.MethodPost, c.httpURL+"/v1/watch", body))))
+		response, err := c.httpClient.Do(requireValue(http.NewRequestWithContext(t.Context(), http.MethodPost, c.httpURL+"/v1/watch", body)))
+		if err != nil {
+			t.Fatal(err)
+		}
 		_ = response.Body.Close()
 		if response.StatusCode != http.StatusOK {
 			t.Errorf("the %s body got status %d, expected 200", name, response.StatusCode)

@@ -181,7 +181,8 @@ func (s *Server) newHTTPServer(logger *slog.Logger) *http.Server {
 		ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
 	}
 	// The HTTP/2 server in net/http of Go 1.26 resizes its HPACK table while another goroutine encodes with it, which ends the process.
-	_ = http2.ConfigureServer(server, nil) // It fails only for the cipher suites of a TLSConfig, and server has none.
+	// ConfigureServer fails only for the cipher suites of a TLSConfig, and server has none.
+	_ = http2.ConfigureServer(server, nil) //nolint:staticcheck // Server.Protocols selects the server that has the data race.
 	return server
 }
 
