@@ -93,8 +93,12 @@ func newBackupCreateOfflineCommand() *cobra.Command {
 // addLogFlags adds the flags that select and authenticate archived log entries.
 func addLogFlags(command *cobra.Command, archives *backup.Archives) {
 	flags := command.Flags()
-	flags.Func("log-end", "apply the log only up to this entry, as `INDEX[:HASH]`, and lose all others", func(text string) (err error) {
-		archives.End, err = logarchive.ParseEnd(text)
+	flags.Func("log-end", "apply the log only up to this entry, as `INDEX[:HASH]`, and lose all others", func(text string) error {
+		end, err := logarchive.ParseEnd(text)
+		if err == nil && archives.End != nil {
+			end.Time = archives.End.Time
+		}
+		archives.End = end
 		return err
 	})
 	flags.StringArrayVar(&archives.TrustedKeys, "trust-key", nil, "also accept signatures by this former peer `key`; repeatable")
@@ -108,7 +112,8 @@ type untilValue struct {
 
 func (v *untilValue) Set(text string) error {
 	err := v.timeValue.Set(text)
-	if v.archives.End = (&logarchive.End{Time: model.TimeFromProto(v.timestamp)}); err == nil && v.archives.End.Time <= 0 {
+	v.archives.End = cmp.Or(v.archives.End, &logarchive.End{})
+	if v.archives.End.Time = model.TimeFromProto(v.timestamp); err == nil && v.archives.End.Time <= 0 {
 		err = errors.New("expected a time after 1970")
 	}
 	return err
@@ -120,7 +125,6 @@ func addInputFlags(command *cobra.Command, input *backup.Input) {
 		"a `directory` or s3:// location with more of the archived log or the audit archive, such as an old data directory; repeatable")
 	addLogFlags(command, &input.Archives)
 	flags.Var(&untilValue{archives: &input.Archives}, "until", "apply the log only up to this RFC 3339 time, and lose all later writes")
-	command.MarkFlagsMutuallyExclusive("until", "log-end")
 	flags.BoolVar(&input.AllowUnsigned, "allow-unsigned", false, "accept a backup without a signature, as versions up to 0.4.0 wrote")
 }
 

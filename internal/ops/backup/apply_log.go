@@ -72,10 +72,10 @@ func (l *loader) findChain(sources []logarchive.Source, clusterID string, end *l
 	})
 }
 
-// applyChain applies chain, which starts at the disk's applied position, unless the disk's log already contains it.
-func (l *loader) applyChain(chain *logarchive.Chain) (report LogReport, err error) {
+// applyChain applies chain, which starts at the disk's applied position, if replacesLog. It describes the resulting state.
+func (l *loader) applyChain(chain *logarchive.Chain, replacesLog bool) (report LogReport, err error) {
 	report.ClusterID, report.chain = chain.ClusterID, chain
-	if !l.disk.ContainsPosition(chain.End) {
+	if replacesLog {
 		if err := l.applySegments(chain); err != nil {
 			return report, err
 		}
@@ -155,7 +155,7 @@ func ApplyLog(configPath string, archives Archives) (report LogReport, err error
 			return fmt.Errorf("the archive shows that cluster %q was restored as %q after this disk's last write; restore a backup instead",
 				settings.ClusterID, chain.ClusterID)
 		}
-		report, err = l.applyChain(chain)
+		report, err = l.applyChain(chain, !disk.ContainsPosition(chain.End))
 		return err
 	})
 	return report, err

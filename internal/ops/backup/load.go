@@ -111,9 +111,10 @@ func (l *loader) loadInput(input Input) (report VerifyReport, err error) {
 	if err := l.output.importAuditSegments(sources.auditParents, l.disk); err != nil {
 		return report, err
 	}
-	// An offline backup's log tail can have acknowledged entries, so it is dropped only if the archive replaces or extends it.
+	// An offline backup's log tail can have acknowledged entries, so it is dropped only if the archive replaces or extends it,
+	// or the operator has selected an end.
 	var commitIndex uint64
-	if hasLogTail && l.disk.ContainsPosition(chain.End) {
+	if hasLogTail && input.End == nil && l.disk.ContainsPosition(chain.End) {
 		if _, err := l.disk.ApplyCommitted(); err != nil {
 			return report, fmt.Errorf("backup %s: %w", backupPath, err)
 		}
@@ -125,7 +126,7 @@ func (l *loader) loadInput(input Input) (report VerifyReport, err error) {
 	if err != nil {
 		return report, fmt.Errorf("backup %s: %w", backupPath, err)
 	}
-	report.Log, err = l.applyChain(chain)
+	report.Log, err = l.applyChain(chain, input.End != nil || !l.disk.ContainsPosition(chain.End))
 	report.Log.commitIndex = commitIndex
 	return report, err
 }

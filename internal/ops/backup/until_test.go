@@ -1,8 +1,12 @@
 package backup
 
 import (
+	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"math"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -10,6 +14,9 @@ import (
 	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/replica/logarchive"
+	"polaris.example/grantd/internal/state/statetest"
+	"polaris.example/grantd/internal/state/tables"
+	"polaris.example/grantd/internal/storage"
 )
 
 func newInputUntil(location string, endTime model.Time) Input {
@@ -71,4 +78,107 @@ func TestRestoreUntilATimeInAGapFails(t *testing.T) {
 	v.requireCurrentCopy(directory, 1, 2)
 	_, err := Verify(newInputUntil(directory, endTime), "")
 	requireErrorText(t, err, "cannot be applied", "are missing")
+}
+
+// The first restore abandons the entries after it. Its history has no entry of their time, and must not hide them.
+func TestRestoreUntilATimeRefusesAFork(t *testing.T) {
+	t.Parallel()
+	v, directory := newTestVoter(t, 1), t.TempDir()
+	v.followOnce(directory)
+	var states []StateDescription
+	for number := range 12 {
+		v.issueGrant(fmt.Sprint("user", number))
+		state, err := describeState(v.disk)
+		testutil.RequireNoError(t, err)
+		if states = append(states, state); number%3 == 2 {
+			v.followOnce(directory)
+		}
+	}
+	v.loseDisk()
+	v.builder.Now = v.builder.Now.Add(time.Minute)
+	const restoredNumber = 1
+	restore := v.newRestoreOptions("restored", "")
+	restore.Input = newInputUntil(directory, model.NewTime(states[restoredNumber].TimeFloor))
+	v.restoreAndResume(restore)
+	v.updateArchives()
+
+	newInput := func(endTime time.Time) Input {
+		input := newInputUntil(directory, model.NewTime(endTime))
+		input.Directories = []string{v.settings.DataDirectory}
+		return input
+	}
+	for _, number := range []int{0, restoredNumber, 2, 5, 9} {
+		expected := states[number]
+		input := newInput(expected.TimeFloor)
+		report, err := Verify(input, v.getConfigPath())
+		if number > restoredNumber {
+			end := storage.NewPosition(expected.Index, expected.LogHash).String()
+			requireErrorText(t, err, "has a fork", "--log-end "+end)
+			input.End, err = logarchive.ParseEnd(end)
+			testutil.RequireNoError(t, err)
+			input.End.Time = model.NewTime(expected.TimeFloor)
+			report, err = Verify(input, v.getConfigPath())
+		}
+		testutil.RequireNoError(t, err)
+		testutil.RequireEqual(t, "restored state", fmt.Sprint(report.Log.StateDescription), fmt.Sprint(expected))
+	}
+	// The abandoned history ends before this time.
+	_, err := Verify(newInput(states[11].TimeFloor.Add(time.Second)), "")
+	requireErrorText(t, err, "has a fork")
+
+	// The time ends the history that --log-end selects.
+	input := newInput(states[5].TimeFloor)
+	input.End.Index = states[11].Index
+	report, err := Verify(input, "")
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, "restored index", report.Log.Index, states[5].Index)
+
+	// A gap in the abandoned history includes the time.
+	paths, _ := filepath.Glob(filepath.Join(getGenerationPath(directory, 1), "*.entries"))
+	testutil.RequireNoError(t, errors.Join(os.Remove(paths[0]), os.Remove(paths[1])))
+	_, err = Verify(newInput(states[4].TimeFloor), "")
+	requireErrorText(t, err, "has a fork", "cannot be applied")
+}
+
+func TestRestoreUntilATimeRequiresATrustedLaterEntry(t *testing.T) {
+	t.Parallel()
+	v, directory := newTestVoter(t, 1), t.TempDir()
+	v.followOnce(directory)
+	endTime, previous := v.getFloor(), v.disk.GetAppliedPosition()
+	v.issueGrant("alice")
+	entries, last, err := v.disk.ReadEntriesAfter(previous, previous.Index+1, logarchive.SegmentSize)
+	testutil.RequireNoError(t, err)
+	signer := v.archiver.GetSigner()
+	signer.Key = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	forged := signer.EncodeSegment(logarchive.Span{Previous: previous, Last: last, Entries: entries}, v.disk.GetMachine().GetSummary())
+	testutil.RequireNoError(t, os.WriteFile(filepath.Join(getGenerationPath(directory, 1), "forged.entries"), forged, 0o600))
+	_, err = Verify(newInputUntil(directory, endTime), v.getConfigPath())
+	requireErrorText(t, err, "may be forged")
+}
+
+func TestRestoreUntilATimeEndsWithinTheLogTailOfAnOfflineBackup(t *testing.T) {
+	t.Parallel()
+	v, directory := newTestVoter(t, 1), t.TempDir()
+	span := logarchive.Span{Previous: v.disk.GetAppliedPosition(), Last: v.disk.GetAppliedPosition()}
+	endTimes := []model.Time{v.builder.Now}
+	for range 3 {
+		v.builder.Now = v.builder.Now.Add(time.Second)
+		entry := v.saveEntry(v.builder.NewEntry(statetest.NewCaller("admin"), v.builder.NewGrant("alice", time.Hour)), false)
+		span.Entries, span.Last, endTimes = append(span.Entries, entry), span.Last.ChainEntry(entry), append(endTimes, v.builder.Now)
+	}
+	encoded := v.archiver.GetSigner().EncodeSegment(span, &tables.Summary{Floor: v.builder.Now})
+	testutil.RequireNoError(t, os.WriteFile(filepath.Join(directory, "copy.entries"), encoded, 0o600))
+	backupPath := v.createOfflineBackup()
+	for grantCount, endTime := range endTimes[:3] {
+		v.loseDisk()
+		options := v.newRestoreOptions(fmt.Sprint("restored", grantCount), backupPath, directory)
+		options.End = &logarchive.End{Time: endTime}
+		_, err := Restore(options)
+		testutil.RequireNoError(t, err)
+		v.openDisk()
+		summary, err := v.disk.ApplyCommitted()
+		testutil.RequireNoError(t, err)
+		testutil.RequireEqual(t, "index of the restore", summary.Index, span.Previous.Index+uint64(grantCount)+1)
+		testutil.RequireEqual(t, "grant count", v.disk.GetMachine().GetGrantCount(), grantCount)
+	}
 }

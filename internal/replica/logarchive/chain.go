@@ -17,12 +17,15 @@ import (
 	"polaris.example/grantd/internal/wire"
 )
 
+const finalDamageProblem = "is damaged at its end, so it may have had later entries"
+
 // End is an operator's choice of the last entry to apply.
 type End struct {
 	Index uint64
 	// HashPrefix is in hexadecimal. It is needed only if two histories have an entry at Index.
 	HashPrefix string
-	// Time, if set, replaces the other fields. It selects the entry before the first one that raised the time floor above it.
+	// Time, if set, selects the entry before the first one that raised the time floor above it.
+	// A nonzero Index then selects the history, and ends it if that entry is earlier.
 	Time model.Time
 }
 
@@ -125,9 +128,8 @@ func (s *search) addFiles(files []*file) (intact []*file) {
 // listTips returns one file for each entry that no file continues, and that may be later than the state.
 func (s *search) listTips() (tips []*file) {
 	for _, f := range s.files {
-		// A restore entry without a successor founded no cluster. A floor never falls, so a file with a lower floor than
-		// the state's precedes the state, or is of a history that was abandoned before it.
-		if f.hasOnlyRestore() || f.getFloor() < s.Floor || f.getFloor() == s.Floor && f.last.Index < s.Start.Index || f.last == s.Start {
+		// A restore entry without a successor founded no cluster.
+		if f.hasOnlyRestore() || s.precedesState(f) {
 			continue
 		}
 		if !s.isContinued(f.last) && !slices.ContainsFunc(tips, func(tip *file) bool { return tip.last == f.last }) {
@@ -135,6 +137,11 @@ func (s *search) listTips() (tips []*file) {
 		}
 	}
 	return tips
+}
+
+// precedesState reports whether f ends at or before the state, or is of a history that was abandoned before it. A floor never falls.
+func (s *search) precedesState(f *file) bool {
+	return f.getFloor() < s.Floor || f.getFloor() == s.Floor && f.last.Index < s.Start.Index || f.last == s.Start
 }
 
 func (s *search) isContinued(p storage.Position) bool {
@@ -193,22 +200,23 @@ func (s *search) findLastIndexBefore(index uint64) uint64 {
 	return lastIndex
 }
 
+// describeHistory tells an operator how to apply the history of f up to end. chain is nil if that is impossible.
+func (s *search) describeHistory(f *file, end storage.Position, predicate string) (chain *Chain, description string) {
+	description = fmt.Sprintf("a history of cluster %q %s, in %s", f.lastHeader.ClusterId, predicate, f)
+	chain, err := s.traceChain(end)
+	if err != nil {
+		return nil, fmt.Sprintf("%s; it cannot be applied, because %v", description, err)
+	}
+	return chain, fmt.Sprintf("%s; --log-end %s applies it", description, end)
+}
+
 func (s *search) selectOnlyChain() (*Chain, error) {
 	tips, descriptions := s.listTips(), s.damage
 	chain, _ := s.traceChain(s.Start) // The empty chain always exists.
 	connectedCount := 0
 	for _, tip := range tips {
-		description := fmt.Sprintf(
-			"a history of cluster %q ends with entry %s at %s, in %s",
-			tip.lastHeader.ClusterId,
-			tip.last,
-			tip.getFloor(),
-			tip,
-		)
-		if traced, err := s.traceChain(tip.last); err != nil {
-			descriptions = append(descriptions, fmt.Errorf("%s; it cannot be applied, because %w", description, err))
-		} else {
-			descriptions = append(descriptions, fmt.Errorf("%s; --log-end %s applies it", description, tip.last))
+		traced, description := s.describeHistory(tip, tip.last, fmt.Sprintf("ends with entry %s at %s", tip.last, tip.getFloor()))
+		if descriptions = append(descriptions, errors.New(description)); traced != nil {
 			chain, connectedCount = traced, connectedCount+1
 		}
 	}
@@ -219,7 +227,7 @@ func (s *search) selectOnlyChain() (*Chain, error) {
 	case connectedCount < len(tips):
 		problem = "has later entries that do not continue the state"
 	case len(s.finalDamage) > 0:
-		problem = "is damaged at its end, so it may have had later entries"
+		problem = finalDamageProblem
 	default:
 		return chain, nil
 	}
@@ -270,6 +278,19 @@ func (c *Chain) HasClusterID(clusterID string) bool {
 	return slices.ContainsFunc(c.files, func(f *file) bool { return f.lastHeader.ClusterId == clusterID })
 }
 
+func (c *Chain) containsPosition(p storage.Position) bool {
+	if p == c.Start || p == c.End || slices.ContainsFunc(c.files, func(f *file) bool { return f.previous == p }) {
+		return true
+	}
+	// Each file contributes the entries up to the start of the next one.
+	for _, f := range slices.Backward(c.files) {
+		if f.previous.Index < p.Index {
+			return p.Index < c.End.Index && f.containsPosition(p)
+		}
+	}
+	return false
+}
+
 // HasRestore reports whether an entry of the chain founds another cluster.
 func (c *Chain) HasRestore() bool {
 	isInChain := func(index uint64) bool { return c.Start.Index < index && index <= c.End.Index }
@@ -316,9 +337,14 @@ func (c *Chain) ReadSegments() iter.Seq2[*Segment, error] {
 }
 
 // FindNewestHeader returns the header of the most recent intact segment in source, whoever has signed it.
+// It fails if damage can hide a later segment.
 func FindNewestHeader(source Source) (*wire.LogSegmentHeader, error) {
 	files, err := scanSource(source, nil)
-	files = slices.DeleteFunc(files, func(f *file) bool { return f.lastHeader == nil || f.hasOnlyRestore() })
+	var s search
+	files = slices.DeleteFunc(s.addFiles(files), (*file).hasOnlyRestore)
+	if len(s.finalDamage) > 0 {
+		return nil, fmt.Errorf("the log archive %s. Use another copy of the archive:\n%w", finalDamageProblem, errors.Join(s.finalDamage...))
+	}
 	if err != nil || len(files) == 0 {
 		return nil, cmp.Or(err, fmt.Errorf("the archive %s has no log entry", source.Name))
 	}

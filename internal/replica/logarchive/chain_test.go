@@ -133,6 +133,20 @@ func TestFindChain(t *testing.T) {
 	}
 }
 
+func TestNewestHeaderIsUnknownAfterFinalDamage(t *testing.T) {
+	h := newHistory(0)
+	intact := h.encodeFile(10, 20, 22)
+	for offset := range intact {
+		damaged := bytes.Clone(intact)
+		damaged[offset] ^= 1 << (offset % 8)
+		_, err := FindNewestHeader(newSources([][]byte{h.encodeFile(0, 10), damaged})[0])
+		requireErrorText(t, err, "is damaged at its end")
+		header, err := FindNewestHeader(newSources([][]byte{damaged, h.encodeFile(22, 30)})[0])
+		testutil.RequireNoError(t, err)
+		testutil.RequireEqual(t, "last index", header.GetLast().GetIndex(), 30)
+	}
+}
+
 func TestChainOfRandomFilesIsCompleteOrRefused(t *testing.T) {
 	h, completeCount := newHistory(0), 0
 	for seed := range uint64(200) {
