@@ -1,6 +1,9 @@
 package tables
 
 import (
+	"maps"
+	"slices"
+
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
@@ -97,4 +100,35 @@ func (w GroupWriter) PutGroup(group *pb.Group) {
 		w.transaction.DenyRules.removeExceptGroup(group.Name)
 		w.transaction.Conditions.recordGroupDeletion(group.Name)
 	}
+}
+
+// ScanGroupsBeforeEntry visits, by name, every group as it was before the current log entry. A scan of the store
+// alone would miss the transaction's earlier entries, and replicas divide the log into transactions differently.
+func (w GroupWriter) ScanGroupsBeforeEntry(visit func(*pb.Group) bool) {
+	t := w.transaction
+	// No write deletes the key of a group.
+	changedValues := map[string][]byte{}
+	for _, c := range t.changes[:t.earlierChangeCount] {
+		if c.key[0] == keyspace.PrefixGroup {
+			changedValues[string(c.key)] = c.value
+		}
+	}
+	changedKeys, shouldContinue := slices.Sorted(maps.Keys(changedValues)), true
+	visitValue := func(key, value []byte) {
+		group := &pb.Group{}
+		shouldContinue = t.decodeValue(key, value, group) && visit(group)
+	}
+	visitChangesThrough := func(lastKey string) {
+		for ; shouldContinue && len(changedKeys) > 0 && changedKeys[0] <= lastKey; changedKeys = changedKeys[1:] {
+			visitValue([]byte(changedKeys[0]), changedValues[changedKeys[0]])
+		}
+	}
+	t.scanPrefix([]byte{keyspace.PrefixGroup}, func(key, value []byte) bool {
+		visitChangesThrough(string(key))
+		if _, isChanged := changedValues[string(key)]; shouldContinue && !isChanged {
+			visitValue(key, value)
+		}
+		return shouldContinue
+	})
+	visitChangesThrough(string([]byte{keyspace.PrefixGroup + 1}))
 }

@@ -49,6 +49,8 @@ type Transaction struct {
 	deferredDenyRules map[string]*pb.DenyRule
 	deferredBytes     int
 
+	// earlierChangeCount is the number of changes that precede the current entry.
+	earlierChangeCount int
 	// writerStepCount is the last result of index.GetWriterStepCount.
 	writerStepCount int
 	// Each is true once that part of summary is a copy that may be modified.
@@ -110,6 +112,7 @@ func (t *Transaction) BeginEntry(index, term uint64, hash [32]byte) {
 	t.Summary.Term = term
 	t.Summary.Hash = hash
 	t.lacksClock = false
+	t.earlierChangeCount = len(t.changes)
 }
 
 // FinishEntry publishes the entry's changes of the check index to the feed.

@@ -111,7 +111,7 @@ func isAnySubjectReferenced(e *execution.Context, subjects []string) bool {
 		}
 	}
 	isAdministrator, groupCount := false, 0
-	e.Groups.ScanGroups("", "", func(group *pb.Group) bool {
+	e.Groups.ScanGroupsBeforeEntry(func(group *pb.Group) bool {
 		isAdministrator = group.DeletedIndex == 0 && slices.ContainsFunc(subjects, func(subject string) bool {
 			return e.Groups.IsListedAdministrator(&wire.Caller{Subject: subject}, group)
 		})
