@@ -229,4 +229,8 @@ func (t *table) addBackupFields(description backup.Description) {
 func (t *table) addLogFields(report backup.LogReport) {
 	t.addField("Archived entries applied", fmt.Sprint(report.AppliedEntryCount))
 	t.addField("State ends at", fmt.Sprintf("%s, index %d", report.TimeFloor.Format(time.RFC3339), report.Index))
+	if len(report.UnverifiedIndexes) > 0 {
+		t.addField("Warning", fmt.Sprintf("the entries %v have writes that the cluster may have refused, and no outcome hash follows them; "+
+			"they were executed, so review them in the audit log", report.UnverifiedIndexes))
+	}
 }

@@ -111,6 +111,7 @@ func (l *leadership) appendEntry() bool {
 	if !l.sequencer.FillEntry(n.tick, entry, n.tick-l.handover.GetClockValidAt() < clockWaitTimeout) {
 		return false
 	}
+	l.sequencer.OmitOldConstraints(entry, n.summary.GetClusterFormat(), n.summary.Floor)
 	if err := l.consensus.Propose(entry); err != nil {
 		// Raft drops proposals only as this replica stops leading. The origins send them again.
 		*l = *newLeadership(l.member, l.consensus)

@@ -58,6 +58,14 @@ func (m *Machine) Apply(entries []Entry) (applied Applied, err error) {
 	return Applied{}, m.failure
 }
 
+// EnforceConstraints makes Apply refuse the writes of constraints, as the replica that first applied their entries may have done.
+// Only the replay of an archived log may call it, and that must compare the outcome hash afterwards.
+func (m *Machine) EnforceConstraints(constraints []idempotency.AmbiguousConstraint) {
+	m.applyMutex.Lock()
+	defer m.applyMutex.Unlock()
+	m.enforcedConstraints = constraints
+}
+
 // applyTransaction commits a prefix of entries in one batch, and returns the rest.
 // An entry that purges or raises the cluster format starts a transaction, because both scan the store.
 func (m *Machine) applyTransaction(entries []Entry, applied *Applied) []Entry {
@@ -159,7 +167,7 @@ func (m *Machine) applyProposal(e *execution.Context, proposal *wire.Proposal, a
 		}
 		e.AdvancePosition()
 		firstStep := e.GetStepCount()
-		outcome := applyWrite(e, write, laterIDs)
+		outcome := m.applyWrite(e, write, laterIDs)
 		applied.recordCost(NewCostKey(e.Caller.GetSubject(), proposal.Writes, writeIndex), e.GetStepCount()-firstStep)
 		if isAwaited {
 			result.Writes = append(result.Writes, newResult(e, write, outcome))
@@ -196,7 +204,7 @@ func newResult(e *execution.Context, write *pb.Write, outcome *wire.StoredOutcom
 // applyWrite returns the recorded outcome of write, executing it if there is
 // none. A failure before the execution records nothing and leaves the ID unused.
 // The outcome is valid until the next call. laterIDs are the operations that write must not run after.
-func applyWrite(e *execution.Context, write *pb.Write, laterIDs []string) *wire.StoredOutcome {
+func (m *Machine) applyWrite(e *execution.Context, write *pb.Write, laterIDs []string) *wire.StoredOutcome {
 	e.Write = write
 	op, kind := newOperation(write), writekind.GetKind(write)
 	var failure *apierror.Error
@@ -225,7 +233,7 @@ func applyWrite(e *execution.Context, write *pb.Write, laterIDs []string) *wire.
 	if failure = cmp.Or(idempotency.AdmitOperation(e, class), e.CheckExpansionBudget()); failure != nil {
 		return execution.NewFailedOutcome(failure)
 	}
-	if refusal := idempotency.CheckBatchOrder(e, laterIDs); refusal != nil {
+	if refusal := idempotency.CheckBatchOrder(e, laterIDs, m.enforcedConstraints); refusal != nil {
 		// The refusal is recorded, because another copy of write may come without its batch.
 		op = refusedOperation{op, refusal}
 	}

@@ -11,6 +11,7 @@ import (
 	"polaris.example/grantd/internal/state/auditlog"
 	"polaris.example/grantd/internal/state/execution"
 	"polaris.example/grantd/internal/state/feed"
+	"polaris.example/grantd/internal/state/idempotency"
 	"polaris.example/grantd/internal/state/index"
 	"polaris.example/grantd/internal/state/kv"
 	"polaris.example/grantd/internal/state/migration"
@@ -51,6 +52,8 @@ type Machine struct {
 	// applyMutex guards the remaining fields, and the goroutine that has locked it is the writer of index.
 	applyMutex sync.Mutex
 	buffers    execution.Buffers
+	// enforcedConstraints is the argument of EnforceConstraints.
+	enforcedConstraints []idempotency.AmbiguousConstraint
 	// failure is permanent, because memory may be ahead of the store after a failed Apply.
 	failure error
 }

@@ -9,6 +9,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"polaris.example/grantd/internal/state/idempotency"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -87,8 +88,9 @@ func (d *Disk) ReadEntriesAfter(previous Position, maxIndex, maxSize uint64) (en
 
 // ReplayEntries saves and applies committed entries that follow the applied position, on a disk that no replica
 // runs on. They replace the unapplied part of the log. The disk is then DISK_OLD and has no Raft ID.
-func (d *Disk) ReplayEntries(entries []*raftpb.Entry) error {
-	replayer := entryReplayer{d}
+// It refuses the writes of the enforced constraints; see state.Machine.EnforceConstraints.
+func (d *Disk) ReplayEntries(entries []*raftpb.Entry, enforced ...idempotency.AmbiguousConstraint) error {
+	replayer := entryReplayer{d, enforced}
 	for {
 		restoreIndex := slices.IndexFunc(entries, IsRestoreEntry)
 		if restoreIndex < 0 {
@@ -105,7 +107,10 @@ func (d *Disk) ReplayEntries(entries []*raftpb.Entry) error {
 }
 
 // entryReplayer has the steps of Disk.ReplayEntries.
-type entryReplayer struct{ *Disk }
+type entryReplayer struct {
+	*Disk
+	enforced []idempotency.AmbiguousConstraint
+}
 
 func (r entryReplayer) replayRaftEntries(entries []*raftpb.Entry) error {
 	if len(entries) == 0 {
@@ -116,6 +121,7 @@ func (r entryReplayer) replayRaftEntries(entries []*raftpb.Entry) error {
 	if _, err := r.Save(metadata, entries, true); err != nil {
 		return err
 	}
+	r.GetMachine().EnforceConstraints(r.enforced)
 	if _, err := r.ApplyCommitted(); err != nil {
 		return err
 	}

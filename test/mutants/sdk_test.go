@@ -43,7 +43,7 @@ var sdkMutants = []mutant{
 	{
 		name: "a repeated batch runs a grant after its revocation",
 		edits: []edit{
-			{"state/apply.go", "idempotency.CheckBatchOrder(e, laterIDs)", "idempotency.CheckBatchOrder(e, nil)"},
+			{"state/apply.go", "idempotency.CheckBatchOrder(e, laterIDs,", "idempotency.CheckBatchOrder(e, nil,"},
 		},
 		testPackage:     "protocol/sequencer",
 		scenario:        "TestRepeatedBatchRunsNoGrantAfterItsRevocation",

@@ -8,6 +8,7 @@ import (
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/ops/objectstore"
 	"polaris.example/grantd/internal/replica/logarchive"
+	"polaris.example/grantd/internal/state/idempotency"
 	"polaris.example/grantd/internal/storage"
 )
 
@@ -59,6 +60,8 @@ type LogReport struct {
 	// ClusterID differs from the backup's if the entries include a restore.
 	ClusterID string `json:"cluster_id"`
 	StateDescription
+	// UnverifiedIndexes are the entries with a write that the cluster may have refused, and that this state has executed.
+	UnverifiedIndexes []uint64 `json:"unverified_indexes,omitempty"`
 
 	chain *logarchive.Chain
 	// commitIndex is the last entry that is known to be committed if the state ends with an offline backup's log tail, or else 0.
@@ -79,42 +82,79 @@ func (l *loader) applyChain(chain *logarchive.Chain, replacesLog bool) (report L
 		if err := l.applySegments(chain); err != nil {
 			return report, err
 		}
-		report.AppliedEntryCount = chain.End.Index - chain.Start.Index
+		report.AppliedEntryCount, report.UnverifiedIndexes = chain.End.Index-chain.Start.Index, listIndexes(l.unverified)
 	}
 	report.StateDescription, err = describeState(l.disk)
 	return report, err
 }
 
+// replayBatch is consecutive archived entries, and what the segment of the last one says about the state after them.
+type replayBatch struct {
+	logarchive.Span
+	clusterID string
+	// outcomeHash is 0 if the segment has none.
+	outcomeHash uint64
+}
+
+// applySegments defers the batches from an ambiguous constraint on, until an outcome hash can show what the cluster did with it.
 func (l *loader) applySegments(chain *logarchive.Chain) error {
-	batch, batchSize := logarchive.Span{Previous: chain.Start}, 0
+	var batches []replayBatch
+	var ambiguous []idempotency.AmbiguousConstraint
+	finder := newConstraintFinder(l.disk.GetMachine().GetSummary())
+	batch, batchSize, deferredSize, startFloor := logarchive.Span{Previous: chain.Start}, 0, 0, finder.floor
 	for segment, err := range chain.ReadSegments() {
 		if err != nil {
 			return err
 		}
+		if ambiguous, err = finder.appendConstraints(ambiguous, segment.Entries); err != nil {
+			return err
+		}
 		batch.Entries, batch.Last, batchSize = append(batch.Entries, segment.Entries...), segment.Last, batchSize+segment.GetSize()
-		duration := model.Time(segment.Header.FloorUnixNanos).Sub(l.disk.GetMachine().GetSummary().Floor)
-		if batchSize < logarchive.SegmentSize && duration < maxBatchDuration && batch.Last != chain.End {
+		floor, outcomeHash := model.Time(segment.Header.FloorUnixNanos), segment.GetOutcomeHash()
+		mustApply := batch.Last == chain.End || len(ambiguous) > 0 && outcomeHash != 0
+		if batchSize < logarchive.SegmentSize && floor.Sub(startFloor) < maxBatchDuration && !mustApply {
 			continue
 		}
-		if err := l.applyBatch(batch, segment); err != nil {
-			return fmt.Errorf("apply the archived entries %d to %d: %w", batch.Previous.Index+1, batch.Last.Index, err)
+		batches, deferredSize = append(batches, replayBatch{batch, segment.Header.ClusterId, outcomeHash}), deferredSize+batchSize
+		batch, batchSize, startFloor = logarchive.Span{Previous: batch.Last}, 0, floor
+		if len(ambiguous) > 0 && !mustApply && deferredSize < maxDeferredSize {
+			continue
 		}
-		batch, batchSize = logarchive.Span{Previous: batch.Last}, 0
+		if err := l.applyBatches(batches, ambiguous); err != nil {
+			return fmt.Errorf("apply the archived entries %d to %d: %w", batches[0].Previous.Index+1, segment.Last.Index, err)
+		}
+		// The header's floor is the signer's, which can be ahead of the segment.
+		batches, ambiguous, deferredSize, startFloor = nil, nil, 0, l.disk.GetMachine().GetSummary().Floor
 	}
 	return nil
 }
 
-// applyBatch applies entries that end with lastSegment. It compares the result with that segment's outcome hash, if it has one.
-func (l *loader) applyBatch(batch logarchive.Span, lastSegment *logarchive.Segment) error {
-	if err := l.disk.ReplayEntries(batch.Entries); err != nil {
-		return err
+// applyBatches takes the ambiguous constraints in batches. It compares the state after each batch with its outcome hash, if it has one.
+func (l *loader) applyBatches(batches []replayBatch, ambiguous []idempotency.AmbiguousConstraint) (err error) {
+	var enforced []idempotency.AmbiguousConstraint
+	if batches[len(batches)-1].outcomeHash == 0 {
+		l.unverified = append(l.unverified, ambiguous...)
+	} else if len(ambiguous) > 0 {
+		if enforced, err = selectEnforcedConstraints(l.disk, batches, ambiguous); err != nil {
+			return err
+		}
 	}
-	actual, expected := l.disk.GetMachine().GetSummary().GetOutcomeHash(), lastSegment.GetOutcomeHash()
-	if expected != 0 && actual != expected {
-		return fmt.Errorf("the outcome hash is %016x, but the cluster had %016x, so the state before them was damaged; use another backup",
-			actual, expected)
+	for _, batch := range batches {
+		if err := l.disk.ReplayEntries(batch.Entries, enforced...); err != nil {
+			return err
+		}
+		if actual := l.disk.GetMachine().GetSummary().GetOutcomeHash(); batch.outcomeHash != 0 {
+			if actual != batch.outcomeHash {
+				return newOutcomeHashError(actual, batch.outcomeHash, l.unverified)
+			}
+			// The hash is a chain, so it verifies all earlier entries.
+			l.unverified = nil
+		}
+		if err := l.output.archiveSpan(batch.Span, batch.clusterID, l.disk); err != nil {
+			return err
+		}
 	}
-	return l.output.archiveSpan(batch, lastSegment.Header.ClusterId, l.disk)
+	return nil
 }
 
 // ApplyLog extends the disk of a stopped voter with the archived entries that it lacks, so that an accepted data loss

@@ -24,6 +24,7 @@ import (
 	"polaris.example/grantd/internal/replica/logarchive"
 	"polaris.example/grantd/internal/state"
 	"polaris.example/grantd/internal/state/idempotency"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/statetest"
 	"polaris.example/grantd/internal/storage"
 	"polaris.example/grantd/internal/storage/pebblekv"
@@ -45,10 +46,16 @@ type testVoter struct {
 	disk     *storage.Disk
 	archiver *logarchive.Archiver
 	audit    *auditarchive.Archive
+	// newArchiver returns an archiver of disk that stops at the result of getLastIndex.
+	newArchiver func(getLastIndex func() uint64) *logarchive.Archiver
 }
 
 // newTestVoter founds a cluster in a new deployment. Its time is in the past, because a restore refuses a floor in the future.
 func newTestVoter(t *testing.T, seed uint64) *testVoter {
+	return newTestVoterOfFormat(t, seed, migration.LatestFormat)
+}
+
+func newTestVoterOfFormat(t *testing.T, seed uint64, format migration.Format) *testVoter {
 	v := &testVoter{T: t, files: deployment.Deployment(t.TempDir()), name: "a1"}
 	v.builder = &statetest.Fixture{
 		TB:           t,
@@ -62,7 +69,7 @@ func newTestVoter(t *testing.T, seed uint64) *testVoter {
 	testutil.RequireNoError(t, v.files.Create(spec))
 	v.openDisk()
 	first := statetest.NewFirstEntry()
-	first.ColdStart.Nodes = v.settings.GetNodes()
+	first.ColdStart.Nodes, first.ClusterFormat = v.settings.GetNodes(), uint32(format)
 	v.commitEntry(first)
 	v.advanceTime(0)
 	return v
@@ -95,7 +102,10 @@ func (v *testVoter) openDisk() {
 	})
 	testutil.RequireNoError(v, err)
 	options := logarchive.Options{Directory: archives.logDirectory, Signer: archives.signer, DiskReserveBytes: 1, Logger: discardLogger}
-	v.archiver = logarchive.NewArchiver(options, v.disk, func() uint64 { return v.disk.GetAppliedPosition().Index })
+	v.newArchiver = func(getLastIndex func() uint64) *logarchive.Archiver {
+		return logarchive.NewArchiver(options, v.disk, getLastIndex)
+	}
+	v.archiver = v.newArchiver(func() uint64 { return v.disk.GetAppliedPosition().Index })
 	v.Cleanup(v.closeDisk)
 }
 

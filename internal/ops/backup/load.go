@@ -8,6 +8,7 @@ import (
 
 	"polaris.example/grantd/internal/ops/objectstore"
 	"polaris.example/grantd/internal/state"
+	"polaris.example/grantd/internal/state/idempotency"
 	"polaris.example/grantd/internal/storage"
 	"polaris.example/grantd/internal/storage/pebblekv"
 )
@@ -88,6 +89,8 @@ type loader struct {
 	policy trustPolicy
 	// output is nil if the disk is temporary.
 	output *nodeArchives
+	// unverified are the applied constraints that no outcome hash follows.
+	unverified []idempotency.AmbiguousConstraint
 }
 
 // loadInput installs input on an empty disk.

@@ -97,3 +97,36 @@ func TestRepeatedBatchReinstatesUnlessALaterWriteSuspends(t *testing.T) {
 		testutil.RequireEqual(t, "error before "+removal, applyBatch(f, writes, 0)[0].GetError().GetReason(), expected)
 	}
 }
+
+func TestConstraintsWithOldIDsAreOmittedWhileEarlierVersionsCanApplyThem(t *testing.T) {
+	for _, c := range []struct {
+		format        migration.Format
+		age           time.Duration
+		expectedCount int
+	}{
+		{migration.Format4, 56 * time.Minute, 0},
+		{migration.Format5, 54 * time.Minute, 1},
+		{migration.Format5, 56 * time.Minute, 0},
+		{migration.Format5, 2 * time.Hour, 0},
+		{migration.Format6, 2 * time.Hour, 1},
+	} {
+		for _, timeSource := range []string{"entry", "previous entry", "floor"} {
+			f, s := statetest.NewFixture(t), New(estimateNoSteps)
+			revocation, floor := f.NewRevokeSubject("alice"), f.Now
+			f.Now = f.Now.Add(c.age)
+			s.AdmitProposal(f.NewEntry(statetest.NewCaller("admin"), f.NewGrant("alice", time.Hour), revocation).Proposals[0])
+			entry := f.NewEntry(nil)
+			switch timeSource {
+			case "previous entry":
+				s.OmitOldConstraints(f.NewEntry(nil), c.format, floor)
+				entry.Clock = nil
+			case "floor":
+				entry.Clock, floor = nil, f.Now
+			}
+			s.FillEntry(0, entry, false)
+			s.OmitOldConstraints(entry, c.format, floor)
+			actualCount := len(entry.Proposals[0].OrderConstraints)
+			testutil.RequireEqual(t, fmt.Sprint("constraint count of ", c, " by ", timeSource), actualCount, c.expectedCount)
+		}
+	}
+}

@@ -2,6 +2,7 @@
 package sequencer
 
 import (
+	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/writekind"
 	"polaris.example/grantd/internal/protocol/clock"
 	"polaris.example/grantd/internal/wire"
@@ -39,6 +40,8 @@ type Sequencer struct {
 	saturation    saturation
 	// sequencedAt is the last tick at which an entry carried a clock.
 	sequencedAt clock.Ticks
+	// sequencedFloor is the highest time floor that OmitOldConstraints has seen in the state or in an entry.
+	sequencedFloor model.Time
 }
 
 type proposalKey struct{ originIncarnation, requestID uint64 }

@@ -12,6 +12,7 @@ import (
 	"polaris.example/grantd/internal/state/execution"
 	"polaris.example/grantd/internal/state/keyspace"
 	"polaris.example/grantd/internal/state/migration"
+	"polaris.example/grantd/internal/state/tables"
 )
 
 const (
@@ -40,7 +41,7 @@ func ParseOperationID(text string) (keyspace.OperationID, *apierror.Error) {
 // The watermark never decreases, so such an ID never runs again.
 func CheckRetryWindow(e *execution.Context, class pb.WriteDeclaration_Class) *apierror.Error {
 	idTime := e.OperationID.GetTime()
-	if idTime < e.Summary.Floor.Add(-model.RetryWindow) {
+	if tables.HasLeftRetryWindow(e.OperationID, e.Summary.Floor) {
 		failure := apierror.NewForField(
 			apierror.RetryWindowClosed,
 			OperationIDField,

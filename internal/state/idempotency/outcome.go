@@ -67,19 +67,3 @@ func AdmitOperation(e *execution.Context, class pb.WriteDeclaration_Class) *apie
 	}
 	return checkClosedIDs(e, class)
 }
-
-// CheckBatchOrder refuses an operation without an outcome if one of laterIDs, which follow it in its batch, has one.
-// That happens in the second copy of a batch in which the operation has failed temporarily.
-func CheckBatchOrder(e *execution.Context, laterIDs []string) *apierror.Error {
-	for _, text := range laterIDs {
-		if id, failure := ParseOperationID(
-			text,
-		); failure == nil && e.HasRule(migration.BatchOrderIsEnforced) &&
-			e.Outcomes.GetOutcome(id, e.Caller.GetSubject()) != nil {
-			return apierror.New(apierror.FailedPrecondition,
-				"operation %s follows this write in the batch, has the same target and has already run; "+
-					"to run this write after it, send it with a new operation_id", text)
-		}
-	}
-	return nil
-}

@@ -119,6 +119,16 @@ func (f *Fixture) NewEntry(caller *wire.Caller, writes ...*pb.Write) *wire.LogEn
 	return entry
 }
 
+// NewBatchEntry is NewEntry with the order constraints of writes.
+func (f *Fixture) NewBatchEntry(caller *wire.Caller, writes ...*pb.Write) *wire.LogEntry {
+	entry := f.NewEntry(caller, writes...)
+	for _, constraint := range writekind.ListOrderConstraints(writes) {
+		entry.Proposals[0].OrderConstraints = append(entry.Proposals[0].OrderConstraints,
+			&wire.OrderConstraint{WriteIndex: uint32(constraint.WriteIndex), LaterOperationId: constraint.LaterOperationID})
+	}
+	return entry
+}
+
 func (f *Fixture) ApplyEntry(data *wire.LogEntry) state.Applied {
 	f.Helper()
 	index := f.Machine.GetSummary().Index + 1

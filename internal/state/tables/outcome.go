@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/state/keyspace"
 	"polaris.example/grantd/internal/wire"
 )
@@ -74,21 +75,31 @@ func (w OutcomeWriter) PutOutcome(id keyspace.OperationID, caller string, outcom
 	w.transaction.putValue(newOutcomeKey(id, caller), outcome)
 }
 
-// GetOutcome returns nil if caller has not used id.
+// GetOutcome returns nil if caller has not used id, or if id has left the retry window.
 func (w OutcomeWriter) GetOutcome(id keyspace.OperationID, caller string) *wire.StoredOutcome {
 	if !w.transaction.database.recentOperations.mayHaveOutcome(id) {
 		return nil
 	}
+	return w.transaction.findOutcome(id, caller)
+}
+
+// HasOutcome reports whether GetOutcome would return an outcome for the caller's id.
+func (v *View) HasOutcome(id keyspace.OperationID, caller string) bool {
+	return v.findOutcome(id, caller) != nil
+}
+
+// findOutcome hides the outcomes that have left the retry window, because each process deletes them on its own schedule.
+func (v *View) findOutcome(id keyspace.OperationID, caller string) *wire.StoredOutcome {
 	recorded := &wire.StoredOutcome{}
-	if !w.transaction.getValue(newOutcomeKey(id, caller), recorded) {
+	if HasLeftRetryWindow(id, v.Summary.Floor) || !v.getValue(newOutcomeKey(id, caller), recorded) {
 		return nil
 	}
 	return recorded
 }
 
-// HasOutcome reports whether an outcome is stored for the caller's id.
-func (v *View) HasOutcome(id keyspace.OperationID, caller string) bool {
-	return v.getValue(newOutcomeKey(id, caller), &wire.StoredOutcome{})
+// HasLeftRetryWindow reports whether the timestamp of id is more than model.RetryWindow before floor.
+func HasLeftRetryWindow(id keyspace.OperationID, floor model.Time) bool {
+	return id.GetTime() < floor.Add(-model.RetryWindow)
 }
 
 // ListClosedIDs returns the ranges of operation IDs that a lowered floor has closed. The caller must not modify them.
