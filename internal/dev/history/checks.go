@@ -65,7 +65,8 @@ func (c *checker) findFaultInInterval(check *Check) *finding {
 	switch {
 	case check.Earliest > check.Latest || check.Latest < check.Start-c.clockError || check.Earliest > check.End+c.clockError:
 		return newFinding(kind, "the interval does not contain true time")
-	case check.Latest-check.Earliest > Time(c.history.options.MaxUncertainty):
+	case check.Latest-check.Earliest > Time(c.history.options.MaxUncertainty+c.history.baselineLagByCall[check.Call]),
+		check.Latest > check.End+c.clockError+Time(c.history.options.MaxUncertainty):
 		return newFinding(kind, fmt.Sprintf("the interval is wider than max_clock_uncertainty (%s)", c.history.options.MaxUncertainty))
 	}
 	return nil

@@ -95,6 +95,8 @@ type Options struct {
 type History struct {
 	options                       Options
 	checks, writes, reads, floors recordLog
+	// baselineLagByCall holds the arguments of AllowBaselineLag.
+	baselineLagByCall map[Call]time.Duration
 }
 
 // New returns an empty history.
@@ -102,12 +104,20 @@ func New(options Options) *History {
 	if options.MaxUncertainty == 0 {
 		options.MaxUncertainty = 500 * time.Millisecond
 	}
-	return &History{options: options}
+	return &History{options: options, baselineLagByCall: map[Call]time.Duration{}}
 }
 
 // RecordCheck appends a check.
 func (h *History) RecordCheck(check *Check) {
 	h.checks.appendRecord(func(buffer []byte) []byte { return appendCheck(buffer, check) })
+}
+
+// AllowBaselineLag lets the lower bound of the check with the extent call be lag lower than Options.MaxUncertainty permits.
+// lag is how far injected freezes have left the deciding replica's baseline behind true time. No file stores it.
+func (h *History) AllowBaselineLag(call Call, lag time.Duration) {
+	if lag > 0 {
+		h.baselineLagByCall[call] = lag
+	}
 }
 
 // RecordWrite appends one attempt of a write.

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"strings"
 	"testing"
+	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model/apierror"
@@ -400,6 +401,24 @@ func TestRetryAcrossTheUpgradeFromVersion010MayOnlyAddTheRemoval(t *testing.T) {
 		s.addRetry(revoke).Result.Removal = lastRemoval
 		if report := s.newHistory(Options{LacksRemovalReports: true}).Verify(); report.CountByKind[RetryMismatch] != expectedCount {
 			t.Errorf("violations with the removal %v = %v, expected %d of RetryMismatch", lastRemoval, report.CountByKind, expectedCount)
+		}
+	}
+}
+
+func TestBaselineLagWidensOnlyTheLowerBound(t *testing.T) {
+	for _, test := range []struct {
+		earliestOffset, latestOffset Time
+		isLegal                      bool
+	}{{-2 * second, 0, true}, {-3 * second, 0, false}, {0, second, false}} {
+		s := newScenario()
+		g := s.addGrant("alice", "docs")
+		s.now += 5 * second
+		check := s.addAnswer(g, allowed)
+		check.Earliest, check.Latest = check.Earliest+test.earliestOffset, check.Latest+test.latestOffset
+		recorded := s.newHistory(Options{})
+		recorded.AllowBaselineLag(check.Call, 2*time.Second)
+		if err := recorded.Verify().Err(); (err == nil) != test.isLegal {
+			t.Errorf("%+v: Verify returned %v", test, err)
 		}
 	}
 }

@@ -125,6 +125,7 @@ func (cl *clients) sendCheck(m *machine, query model.Query, mode checkMode, done
 	c := cl.cluster
 	batch := &protocol.CheckBatch{Caller: newCaller(adminSubject), Checks: []protocol.Check{{Query: query, Quorum: mode == modeQuorum}}}
 	stamp, stream := int64(m.callerClock.GetValue(c.now))+1, c.random.IntN(streamCount)
+	var lag time.Duration
 	handle := func(p *process, reply func()) {
 		isInCheckProcess := mode != modeUnary && stream == checkProcessStream
 		p.runCall(&call{wait: &batch.Wait, isInCheckProcess: isInCheckProcess, attempt: func() bool {
@@ -141,6 +142,7 @@ func (cl *clients) sendCheck(m *machine, query model.Query, mode checkMode, done
 			} else if isInCheckProcess {
 				tryChecks = p.tryInCheckProcess
 			}
+			lag = m.baselineLag.getDuration(c.now)
 			decided := cl.attemptCheck(p, batch, tryChecks)
 			if !decided {
 				cl.countWait(p, batch, mode)
@@ -160,6 +162,7 @@ func (cl *clients) sendCheck(m *machine, query model.Query, mode checkMode, done
 			result.Err = errTimeout
 		}
 		cl.recordCheck(extent, result)
+		c.history.AllowBaselineLag(extent, lag)
 		done(result)
 	})
 }

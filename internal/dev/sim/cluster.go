@@ -116,8 +116,10 @@ type cluster struct {
 	admissionIndexes map[uint64]uint64
 	// usedRaftIDs holds every Raft ID that a disk mark has named.
 	usedRaftIDs map[uint64]bool
-	failures    []error
-	counts      Counts
+	// lagByReply holds the baselineLag of the sender of each lease reply, unless that was 0.
+	lagByReply map[*wire.LeaseReply]time.Duration
+	failures   []error
+	counts     Counts
 }
 
 // newCluster returns a cluster of freshly initialized machines that are booting.
@@ -131,6 +133,7 @@ func newCluster(options Options) *cluster {
 		appliedHashes:    map[uint64][32]byte{},
 		admissionIndexes: map[uint64]uint64{},
 		usedRaftIDs:      map[uint64]bool{},
+		lagByReply:       map[*wire.LeaseReply]time.Duration{},
 		counts:           Counts{},
 	}
 	c.network, c.clients = newNetwork(c), newClients(c)

@@ -73,18 +73,3 @@ func TestKnownIssueTwoStepsStopRevokesWhileAVoterIsMissing(t *testing.T) {
 		return nil
 	})
 }
-
-// The three voters see the same as after a step of all witnesses, so they cover the baseline of the frozen one.
-func TestKnownIssueFreezeOfTheLastVoterWithABaselineWidensIntervals(t *testing.T) {
-	s := newScenario(t, Options{Seed: 1, MayFreeze: true, MarkBeyondRestore: true})
-	s.stopVoters("a1", "a2", "b2", "c1")
-	s.freezeMachines(s.getMachines("b1"), 2*time.Second)
-	for _, m := range s.getMachines("a1", "a2") {
-		m.bootMachine()
-	}
-	running := s.getMachines("a1", "a2", "b1")
-	s.requireReady(running...)
-	s.streamChecks(running, time.Second, ignoreCheck)
-	s.runFor(time.Second)
-	testutil.ExpectFailure(t, "wider than max_clock_uncertainty", s.takeFailures)
-}

@@ -50,9 +50,10 @@ type machine struct {
 	savedMark       savedMark
 	failsMarkWrites bool
 
-	hostClock clock.LinearClock
-	witness   witnessState
-	process   *process
+	hostClock   clock.LinearClock
+	witness     witnessState
+	process     *process
+	baselineLag baselineLag
 	// faultyUntil is when its last freeze stops counting toward confirmer_count.
 	faultyUntil time.Duration
 }
@@ -89,12 +90,14 @@ func (m *machine) startTimebases() {
 	drawRate := func() float64 { return 1 + maxHonestDrift*(2*m.cluster.random.Float64()-1) }
 	m.setHostRate(drawRate())
 	m.witness.uptime = m.witness.uptime.ChangeRate(m.cluster.now, drawRate())
+	m.baselineLag.setFrozen(false, m.cluster.now)
 }
 
 // stopTimebases freezes both timebases.
 func (m *machine) stopTimebases() {
 	m.setHostRate(0)
 	m.witness.uptime = m.witness.uptime.ChangeRate(m.cluster.now, 0)
+	m.baselineLag.setFrozen(true, m.cluster.now)
 }
 
 func (m *machine) repairClocks() {
@@ -132,6 +135,7 @@ func (m *machine) backUpDisk() { m.backups = append(m.backups, m.volume.Clone())
 func (m *machine) replaceDisk(volume *memorykv.Volume) {
 	m.killProcess()
 	m.volume, m.diskLost = volume.Clone().Crash(m.cluster.random), true
+	m.baselineLag.setUnknown()
 }
 
 func (m *machine) restoreDisk() { m.replaceDisk(drawElement(m.cluster, m.backups)) }
@@ -142,6 +146,7 @@ func (m *machine) corruptDisk() {
 	if names, err := m.volume.List(); err == nil && len(names) > 0 {
 		m.volume.Corrupt(drawElement(m.cluster, names))
 		m.diskLost = true
+		m.baselineLag.setUnknown()
 	}
 }
 

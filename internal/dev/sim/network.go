@@ -86,6 +86,9 @@ func (n *network) deliverInOrder(path link, envelope *wire.Envelope, extraDelay 
 func (n *network) deliverEnvelope(path link, envelope *wire.Envelope) {
 	for _, m := range n.cluster.findMachines(path.to) {
 		if p := m.process; p != nil {
+			if !p.paused && !m.baselineLag.isFrozen {
+				m.adoptSentLag(envelope)
+			}
 			p.postEvent(func() { p.node.Receive(path.from, envelope) })
 		}
 	}

@@ -264,6 +264,7 @@ func (p *process) Send(node string, envelope *wire.Envelope) {
 	if p.isAlive() {
 		p.verifySharedView()
 		p.verifyRaftMessage(envelope)
+		p.recordSentLag(envelope)
 		p.cluster.network.sendEnvelope(p.name, node, envelope)
 	}
 }

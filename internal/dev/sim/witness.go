@@ -92,6 +92,8 @@ func (m *machine) restartWitness() {
 	m.setWitnessFault(w.fault)
 	if p := m.process; p != nil {
 		p.postEvent(func() { w.mark, w.links, w.previousBoot = p.mark, p.links, previousBoot })
+	} else {
+		m.baselineLag.setUnknown()
 	}
 }
 
