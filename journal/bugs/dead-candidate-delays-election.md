@@ -7,11 +7,9 @@
 - **Second cause.** After an exit notice, the other voter of the lost site still counted as live and had the first turn. Its unused turn cost 600 ms.
 - **Fix.** A voter treats 150 ms of silence of the candidate that got its vote like that of a leader. It also skips the turn of an earlier voter that has been silent for that long.
   Both only start a pre-vote sooner.
-- **Five voters do not have the first fix.** With it, seed 9 of `TestSeeds` draws other faults from its fourth second on, and fails with the [open bug of wide intervals](interval-exceeds-uncertainty-limit.md).
-  No election takes part in that failure. It has no fix, and the seeds are not to be changed, so the rule was withdrawn for five voters. To repeat it, remove `hasFiveVoters` from `observeLeadership`.
-- **An independent reviewer objects to that.** The condition has no other reason than that seed, so it has the effect of a changed seed. It stays, because removing it fails the test through a bug that has no fix,
-  and five voters thereby keep the behavior that they had. They also keep the longer stall.
-- **Tests.** `TestVotersCampaignInOrderWhenTheirCandidateExits` and `TestNoCampaignWaitsForAVoterThatFailedWithTheLeader`, each with a mutant.
+- **Five voters got the first fix only after version 0.5.0.** With it, seed 9 of `TestSeeds` draws other faults, and failed through a [wrong bound of the simulator](interval-exceeds-uncertainty-limit.md).
+  The rule was therefore switched off for five voters, which had the effect of a changed seed. A model that reviewed version 0.5.0 objected, and the condition was removed once the bound was corrected.
+- **Tests.** `TestVotersCampaignInOrderWhenTheirCandidateExits` and `TestNoCampaignWaitsForAVoterThatFailedWithTheLeader`, each with a mutant. `TestFiveVotersCampaignWhenTheirCandidateExits` covers five voters.
 
 The table has the worst of 24 seeds, or 48 in the last rows. In each, the leader and one other voter lose their power, crash or stop, up to 300 ms apart, under 20 revokes a second.
 

@@ -50,3 +50,19 @@ func TestVotersCampaignInOrderWhenTheirCandidateExits(t *testing.T) {
 func TestNoCampaignWaitsForAVoterThatFailedWithTheLeader(t *testing.T) {
 	verifyLossOfLeaderSite(t, (*machine).crashProcess)
 }
+
+func TestFiveVotersCampaignWhenTheirCandidateExits(t *testing.T) {
+	const maxRevokeDuration = 2 * time.Second
+	runWithSeveralSeeds(t, func(t *testing.T, seed uint64) {
+		s := newDistantScenario(t, Options{Seed: seed, RoundTrips: farRoundTrips})
+		target, lost := s.requireGrant(s.machines[0], time.Hour), s.listSiteMachines(s.getLeader().node.Site)
+		startedAt := s.now
+		for _, m := range lost {
+			stopGracefully(m)
+		}
+		s.requireRevoke(s.getOthers(lost...)[0], target)
+		if duration := s.now - startedAt; duration > maxRevokeDuration {
+			t.Errorf("the write took %v, expected at most %v", duration, maxRevokeDuration)
+		}
+	})
+}

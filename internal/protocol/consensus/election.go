@@ -4,7 +4,6 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/protocol/election"
 	"polaris.example/grantd/internal/protocol/membership"
 	"polaris.example/grantd/internal/protocol/synclease"
@@ -76,9 +75,7 @@ func (r *Raft) observeLeadership() {
 		HeardAt:  r.replica.GetCluster().Now,
 		HasVoted: status.GetVote() != raft.None,
 	}
-	// Five voters leave a silent candidate to Raft's timer. See journal/bugs/dead-candidate-delays-election.md.
-	hasFiveVoters := r.member.Quorum.GetFaultModel().VoterCount == model.DefaultVoterCount
-	if vote := status.GetVote(); !hasFiveVoters && status.Lead == raft.None && vote != raft.None && vote != r.member.RaftID {
+	if vote := status.GetVote(); status.Lead == raft.None && vote != raft.None && vote != r.member.RaftID {
 		r.knownLeader.Candidate = r.findNodeName(vote)
 	}
 	r.leader = nil
