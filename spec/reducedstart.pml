@@ -2,17 +2,21 @@
  * The disks that a cold start of six voters needs: internal/protocol/recovery/voter_sets.go.
  *
  * Entries 1 and 2 reduce the membership to voters 0-3, and entries 4 and 5 expand it again. Entries 3 and 6 are writes.
+ * A first cold start may follow at any point. All voters but one with a stalled disk store its term, and any of them fetch its
+ * founding entry, whose membership has all six. A write after that entry is committed if four voters have fetched it.
  * Any machines then reboot, so their disks are unverified. Each of those may have been restored. With IMAGE, only one was,
  * and a verified disk belongs to a memory image. The property:
  *
  *   - If the cold start needs no operator, the longest log has every committed entry.
  *
- * There is one term, so a log is its length. coldstart.pml has the elections and the phases of a cold start.
+ * There is one term before the founding entry, so a log is its length. coldstart.pml has the elections and the phases of a cold start.
  */
 
 #define VOTERS 6
 #define MEMBERS 4
 #define ENTRIES 6
+/* The length of a log that has the founding entry. Its term makes it more up to date than any other. */
+#define FOUNDED (ENTRIES + 1)
 
 /* The halves of the membership that is applied at an index. */
 #define HAS_SIX(index) ((index) < 2 || (index) > 3)
@@ -23,7 +27,18 @@
 
 byte logLengths[VOTERS], commitIndex;
 byte voter, voterCount, memberCount, length, winningLength, appliedIndex;
+byte fetchCount;
 bool hasImage, hasRestore, needsSix, needsFour;
+bool hasFirstColdStart, hasStalledDisk, hasFoundingTerm, reportsFoundingTerm;
+
+/* Returns the disk of voter to any earlier state. */
+inline roll_back_disk() {
+	if
+	:: skip
+	:: select (length : 0 .. logLengths[voter]); hasFoundingTerm = false
+	:: length = logLengths[voter]
+	fi
+}
 
 #ifdef IMAGE
 #define MAY_RESTORE !hasRestore
@@ -56,29 +71,49 @@ init {
 	:: break
 	od;
 
+	if
+	:: hasFirstColdStart = true
+	:: skip
+	fi;
+
 	/* voterCount and memberCount now count the verified disks. */
 	for (voter : 0 .. VOTERS - 1) {
 		atomic {
 			length = logLengths[voter];
 			if
+			:: !hasFirstColdStart
+			:: hasFirstColdStart && !hasStalledDisk -> hasStalledDisk = true
+			:: hasFirstColdStart -> hasFoundingTerm = true
+			:: hasFirstColdStart -> hasFoundingTerm = true; length = FOUNDED; fetchCount++
+			fi;
+			if
 			:: if
 			   :: skip
-			   :: MAY_RESUME -> hasImage = true; select (length : 0 .. logLengths[voter])
+			   :: MAY_RESUME -> hasImage = true; roll_back_disk()
 			   fi;
 			   voterCount++; memberCount = memberCount + (voter < MEMBERS)
-			:: MAY_RESTORE -> hasRestore = true; select (length : 0 .. logLengths[voter])
+			:: MAY_RESTORE -> hasRestore = true; roll_back_disk()
 			:: skip
 			fi;
 			winningLength = (length > winningLength -> length : winningLength);
-			logLengths[voter] = 0; length = 0
+			reportsFoundingTerm = reportsFoundingTerm || hasFoundingTerm;
+			logLengths[voter] = 0; length = 0; hasFoundingTerm = false
 		}
 	}
 
 	atomic {
-		length = MIN_APPLIED(winningLength);
-		select (appliedIndex : length .. (winningLength < commitIndex -> winningLength : commitIndex));
+		if
+		:: winningLength == FOUNDED -> appliedIndex = FOUNDED
+		:: else ->
+			length = MIN_APPLIED(winningLength);
+			select (appliedIndex : length .. (winningLength < commitIndex -> winningLength : commitIndex))
+		fi;
+		commitIndex = (fetchCount >= 4 -> FOUNDED : commitIndex);
 		needsSix = HAS_SIX(appliedIndex);
 		needsFour = HAS_FOUR(appliedIndex);
+#ifndef MUTANT_IGNORE_FOUNDING_TERM
+		needsSix = needsSix || reportsFoundingTerm && winningLength < FOUNDED;
+#endif
 #ifdef MUTANT_COUNT_AMONG_ALL_VOTERS
 		needsSix = true; needsFour = false;
 #endif

@@ -81,6 +81,8 @@ type Metadata struct {
 	Term, Vote, Commit uint64
 	// AwaitsSwap is true from the transfer that replaces a lost disk until its Raft ID is a voter.
 	AwaitsSwap bool
+	// FoundingTerm is the term of the latest cold start to which this disk has committed, or 0.
+	FoundingTerm uint64
 	// Token is drawn anew by every sync; PreviousToken is the one that it replaced.
 	Token, PreviousToken [16]byte
 }

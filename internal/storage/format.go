@@ -89,7 +89,7 @@ func getMessage(reader kv.Reader, key string, value message) error {
 
 func encodeMetadata(metadata Metadata) *wire.DiskMetadata {
 	return &wire.DiskMetadata{
-		RaftId: metadata.RaftID, Condition: metadata.Condition, AwaitsSwap: metadata.AwaitsSwap,
+		RaftId: metadata.RaftID, Condition: metadata.Condition, AwaitsSwap: metadata.AwaitsSwap, FoundingTerm: metadata.FoundingTerm,
 		Term: metadata.Term, Vote: metadata.Vote, Commit: metadata.Commit,
 		Token: metadata.Token[:], PreviousToken: metadata.PreviousToken[:],
 	}
@@ -97,7 +97,7 @@ func encodeMetadata(metadata Metadata) *wire.DiskMetadata {
 
 func decodeMetadata(stored *wire.DiskMetadata) Metadata {
 	metadata := Metadata{
-		RaftID: stored.RaftId, Condition: stored.Condition, AwaitsSwap: stored.AwaitsSwap,
+		RaftID: stored.RaftId, Condition: stored.Condition, AwaitsSwap: stored.AwaitsSwap, FoundingTerm: stored.FoundingTerm,
 		Term: stored.Term, Vote: stored.Vote, Commit: stored.Commit,
 	}
 	copy(metadata.Token[:], stored.Token)

@@ -111,6 +111,8 @@ type DiskMetadata struct {
 	PreviousToken []byte                 `protobuf:"bytes,7,opt,name=previous_token,json=previousToken,proto3" json:"previous_token,omitempty"`
 	// As in DiskEvidence.
 	AwaitsSwap bool `protobuf:"varint,8,opt,name=awaits_swap,json=awaitsSwap,proto3" json:"awaits_swap,omitempty"`
+	// As in DiskEvidence. Version 0.5.0 ignores it.
+	FoundingTerm uint64 `protobuf:"varint,9,opt,name=founding_term,json=foundingTerm,proto3" json:"founding_term,omitempty"`
 	// The log's last position after this write. Set from format 4 on.
 	LogEnd        *LogPosition `protobuf:"bytes,15,opt,name=log_end,json=logEnd,proto3" json:"log_end,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -201,6 +203,13 @@ func (x *DiskMetadata) GetAwaitsSwap() bool {
 		return x.AwaitsSwap
 	}
 	return false
+}
+
+func (x *DiskMetadata) GetFoundingTerm() uint64 {
+	if x != nil {
+		return x.FoundingTerm
+	}
+	return 0
 }
 
 func (x *DiskMetadata) GetLogEnd() *LogPosition {
@@ -392,7 +401,7 @@ const file_grantd_wire_v1_storage_proto_rawDesc = "" +
 	"\x04node\x18\x03 \x01(\tR\x04node\x12\x1f\n" +
 	"\vstate_store\x18\x04 \x01(\tR\n" +
 	"stateStore\x12.\n" +
-	"\x13retain_older_stores\x18\x05 \x01(\bR\x11retainOlderStores\"\xb8\x02\n" +
+	"\x13retain_older_stores\x18\x05 \x01(\bR\x11retainOlderStores\"\xdd\x02\n" +
 	"\fDiskMetadata\x12\x17\n" +
 	"\araft_id\x18\x01 \x01(\x06R\x06raftId\x12;\n" +
 	"\tcondition\x18\x02 \x01(\x0e2\x1d.grantd.wire.v1.DiskConditionR\tcondition\x12\x12\n" +
@@ -402,7 +411,8 @@ const file_grantd_wire_v1_storage_proto_rawDesc = "" +
 	"\x05token\x18\x06 \x01(\fR\x05token\x12%\n" +
 	"\x0eprevious_token\x18\a \x01(\fR\rpreviousToken\x12\x1f\n" +
 	"\vawaits_swap\x18\b \x01(\bR\n" +
-	"awaitsSwap\x124\n" +
+	"awaitsSwap\x12#\n" +
+	"\rfounding_term\x18\t \x01(\x04R\ffoundingTerm\x124\n" +
 	"\alog_end\x18\x0f \x01(\v2\x1b.grantd.wire.v1.LogPositionR\x06logEnd\"K\n" +
 	"\vLogPosition\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +

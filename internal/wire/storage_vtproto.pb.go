@@ -128,6 +128,11 @@ func (m *DiskMetadata) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x7a
 	}
+	if m.FoundingTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FoundingTerm))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.AwaitsSwap {
 		i--
 		if m.AwaitsSwap {
@@ -381,6 +386,9 @@ func (m *DiskMetadata) SizeVT() (n int) {
 	}
 	if m.AwaitsSwap {
 		n += 2
+	}
+	if m.FoundingTerm != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FoundingTerm))
 	}
 	if m.LogEnd != nil {
 		l = m.LogEnd.SizeVT()
@@ -832,6 +840,25 @@ func (m *DiskMetadata) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AwaitsSwap = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FoundingTerm", wireType)
+			}
+			m.FoundingTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FoundingTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 15:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LogEnd", wireType)

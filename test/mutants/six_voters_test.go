@@ -58,6 +58,12 @@ var sixVoterMutants = []mutant{
 		expectedFailure: `is not ready`,
 	},
 	{
+		name:            "cold start trusts a reduction that an earlier cold start has ended",
+		edits:           []edit{{voterSetsPath, "return foundingTerm > lastTerm", "return false"}},
+		scenario:        "TestColdStartCountsAmongAllVotersAfterAnUnseenFounding",
+		expectedFailure: `expected a wait for an operator`,
+	},
+	{
 		name:            "frozen voter retires although it cannot rejoin",
 		edits:           []edit{{"protocol/retirement.go", "if d.canReplaceRaftID(m) {", "if true {"}},
 		scenario:        "TestLongFreezeOfANeededVoterEndsWithAConfirmationOrTheMissingVoters",

@@ -13,6 +13,9 @@ import (
 // this log lacks would be on a quorum of one of those halves. An unapplied change adds no case: a log has at most one,
 // and it keeps a half of the applied membership.
 //
+// The exception is the entry of an earlier cold start, which its founder commits alone, and whose membership has all voters.
+// Every voter stores the term of that entry first. If no log has reached a stored term, the disks are counted among all voters too.
+//
 // spec/reducedstart.pml is a model of this rule.
 
 // getLogPosition returns the end of the log that disk offers, or would offer.
@@ -44,10 +47,25 @@ func listDecidingSets[T diskReport](disks []T) (sets []*wire.VoterSet) {
 // countSpareDisks returns by how many the disks, less those at the positions excluded, exceed the number that includes
 // a member of every quorum. It is negative if they can all lack a committed entry. disks has one element for each voter.
 func countSpareDisks[T diskReport](disks []T, excluded []int, extraSets ...*wire.VoterSet) int {
-	return countSurplus(disks, excluded, append(listDecidingSets(disks), extraSets...), model.FaultModel.GetMinVerifiedDiskCount)
+	getRequiredCount := model.FaultModel.GetMinVerifiedDiskCount
+	spareCount := countSurplus(disks, excluded, append(listDecidingSets(disks), extraSets...), getRequiredCount)
+	if mayLackFoundingEntry(disks) {
+		return min(spareCount, countSurplus(disks, excluded, nil, getRequiredCount))
+	}
+	return spareCount
+}
+
+// mayLackFoundingEntry reports whether some disk has committed to a cold start whose term no log has reached.
+func mayLackFoundingEntry[T diskReport](disks []T) bool {
+	var foundingTerm, lastTerm uint64
+	for _, disk := range disks {
+		foundingTerm, lastTerm = max(foundingTerm, disk.GetEvidence().GetFoundingTerm()), max(lastTerm, getLogPosition(disk).Term)
+	}
+	return foundingTerm > lastTerm
 }
 
 // countSurplus returns the lowest difference, over sets, between the disks of a set that are not excluded and its required number.
+// Without sets, it counts among all disks.
 func countSurplus[T diskReport](disks []T, excluded []int, sets []*wire.VoterSet, getRequiredCount func(model.FaultModel) int) int {
 	if len(sets) == 0 {
 		// The log is empty or comes from a backup, or its node runs version 0.4.0, in which every voter is a member.
