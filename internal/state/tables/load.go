@@ -1,6 +1,8 @@
 package tables
 
 import (
+	"bytes"
+	"fmt"
 	"runtime"
 	"sync"
 
@@ -170,7 +172,15 @@ func (l loader) loadRange(r loadRange, target *index.Index, batch *index.Batch) 
 func (l loader) scanRecords(lower, upper []byte, visit func(*model.Record) bool) {
 	reclaimTime := model.GetReclaimTime(l.Summary.Floor)
 	var record model.Record
+	var lastSequence uint64
 	l.scanRange(lower, upper, func(key, value []byte) bool {
+		// A load can precede the verification of the store's digest, and a misplaced block with a valid checksum has other keys.
+		if len(key) != 1+model.KeyLength || bytes.Compare(key, lower) < 0 || bytes.Compare(key, upper) >= 0 ||
+			parseTrailingID(key).GetSequence() <= lastSequence {
+			l.SetError(fmt.Errorf("%w: key %q is out of order in the scan of the grants from %q to %q", kv.ErrCorrupt, key, lower, upper))
+			return false
+		}
+		lastSequence = parseTrailingID(key).GetSequence()
 		if err := entity.DecodeRecord(&record, parseTrailingID(key), value); err != nil {
 			l.setDecodingError(key, err)
 			return false

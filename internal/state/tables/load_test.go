@@ -3,6 +3,7 @@ package tables_test
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/state"
+	"polaris.example/grantd/internal/state/keyspace"
 	"polaris.example/grantd/internal/state/kv"
 	"polaris.example/grantd/internal/state/statetest"
 	"polaris.example/grantd/internal/state/tables"
@@ -82,6 +84,49 @@ func TestOpenReportsAGrantThatDoesNotDecode(t *testing.T) {
 		testutil.RequireNoError(t, batch.Commit(false))
 		if _, err := state.Open(f.Store, state.Options{}); !errors.Is(err, kv.ErrCorrupt) {
 			t.Fatalf("%s: Open returned %v, expected kv.ErrCorrupt", name, err)
+		}
+	}
+}
+
+// misplacingStore returns the results of replaceKey in place of the keys of its grants.
+type misplacingStore struct {
+	kv.Store
+	replaceKey func(key []byte) []byte
+}
+
+func (s misplacingStore) Scan(lower, upper []byte, visit func(key, value []byte) bool) error {
+	return s.Store.Scan(lower, upper, func(key, value []byte) bool {
+		if key[0] == keyspace.PrefixGrant {
+			key = s.replaceKey(key)
+		}
+		return visit(key, value)
+	})
+}
+
+func TestOpenReportsMisplacedGrantKeysAsCorruption(t *testing.T) {
+	f := statetest.NewFixture(t)
+	var keys [][]byte
+	for range 3 {
+		id, err := model.ParseID(f.IssueGrant("alice", time.Hour).GrantId)
+		testutil.RequireNoError(t, err)
+		keys = append(keys, id.AppendKey([]byte{keyspace.PrefixGrant}))
+	}
+	otherSalt := slices.Clone(keys[0])
+	copy(otherSalt[len(otherSalt)-4:], "\xff\xff\xff\xff")
+	for name, replacement := range map[string][]byte{
+		"earlier": keys[0], "later": keys[2], "same sequence": otherSalt, "truncated": keys[1][:3],
+		"lower table": append([]byte{keyspace.PrefixGrant - 1}, keys[1][1:]...), "upper table": append([]byte{0xff}, keys[1][1:]...),
+	} {
+		// The large factor gives each grant a range of its own.
+		for _, factor := range []uint64{1, 1 << 30} {
+			store := misplacingStore{estimatingStore{f.Store, factor}, func(key []byte) []byte {
+				if slices.Equal(key, keys[1]) {
+					return replacement
+				}
+				return key
+			}}
+			_, err := state.Open(store, state.Options{})
+			testutil.RequireEqual(t, fmt.Sprintf("ErrCorrupt for key %q with factor %d", name, factor), errors.Is(err, kv.ErrCorrupt), true)
 		}
 	}
 }
