@@ -19,7 +19,12 @@ const MaxExpansionStepCount = 1000
 // CheckExpansionBudget refuses a write whose number of derived writes depends on the state, if the log entry has no budget left.
 // No revocation is such a write.
 func (e *Context) CheckExpansionBudget() *apierror.Error {
-	if e.expansionStepCount < MaxExpansionStepCount && e.position < model.MaxPosition/2 || !e.HasRule(migration.DerivedWritesHaveBudget) {
+	positionLimit := model.MaxPosition / 2
+	if e.HasRule(migration.ExpansionsReservePositions) {
+		// The largest expansion adds each subject of a person to model.MaxDirectGroups groups, which alone takes half of the positions.
+		positionLimit = model.MaxPosition / 4
+	}
+	if e.expansionStepCount < MaxExpansionStepCount && e.position < positionLimit || !e.HasRule(migration.DerivedWritesHaveBudget) {
 		return nil
 	}
 	if e.Write.GetPutDirectoryEntry() == nil && e.Write.GetAddDirectoryMember() == nil && e.Write.GetReinstateSubject() == nil &&

@@ -138,6 +138,10 @@ func restoreMemberships(e *execution.Context, user *pb.DirectoryEntry, provision
 	}
 	e.CountExpansionSteps(len(assignments.Groups))
 	for _, group := range assignments.Groups {
+		// A log entry from before ExpansionsReservePositions can run out of positions, and a membership needs one as its ID.
+		if e.GetPosition() >= model.MaxPosition {
+			return
+		}
 		addition := newProvisionedAddition(&pb.Membership{Group: group, Subject: user.Target})
 		if e.Groups.RequireAdministrator(provisioner, validation.GroupField, group) != nil ||
 			hasProvisionedMembership(e, addition) || groups.CheckMember(e, addition) != nil {
