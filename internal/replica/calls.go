@@ -43,7 +43,15 @@ func (r *Replica) WaitForChecks(ctx context.Context, batch *protocol.CheckBatch,
 
 // Read runs query on linearizable state, and returns once that state is released.
 func (r *Replica) Read(ctx context.Context, caller *wire.Caller, query func(*queries.Reader, model.Interval) error) error {
-	read := &protocol.Read{Caller: caller, Query: query}
+	return r.runRead(ctx, &protocol.Read{Caller: caller, Query: query})
+}
+
+// ReadByQuorum is Read with a quorum round as the proof, even if the replica has a lease or confirmers.
+func (r *Replica) ReadByQuorum(ctx context.Context, caller *wire.Caller, query func(*queries.Reader, model.Interval) error) error {
+	return r.runRead(ctx, &protocol.Read{Caller: caller, Quorum: true, Query: query})
+}
+
+func (r *Replica) runRead(ctx context.Context, read *protocol.Read) error {
 	if r.node.TryRead(read) {
 		return read.Err
 	}

@@ -50,6 +50,11 @@ func (NoopBackend) Read(context.Context, *wire.Caller, func(*queries.Reader, mod
 	return errNoState
 }
 
+// ReadByQuorum refuses.
+func (NoopBackend) ReadByQuorum(context.Context, *wire.Caller, func(*queries.Reader, model.Interval) error) error {
+	return errNoState
+}
+
 // GetAppliedState refuses.
 func (NoopBackend) GetAppliedState() (state.AppliedState, *apierror.Error) {
 	return state.AppliedState{}, errNoState

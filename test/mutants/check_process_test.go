@@ -60,6 +60,13 @@ var checkProcessMutants = []mutant{
 		expectedFailure: "expected ALLOWED",
 	},
 	{
+		name:            "quorum read that accepts a lease",
+		edits:           []edit{{"protocol/check/read.go", "read.Quorum || ", ""}},
+		scenario:        "TestQuorumReadWaitsForARoundUnderALease",
+		testPackage:     "protocol/check",
+		expectedFailure: "the query ran under the lease",
+	},
+	{
 		name:            "read that waits for no final expiry",
 		edits:           []edit{{"protocol/check/read.go", "reader.AwaitsFinalExpiry()", "false"}},
 		scenario:        "TestDelayedRenewalFollowsNoDenial",

@@ -158,6 +158,11 @@ func (r *replica) Read(_ context.Context, caller *wire.Caller, query func(*queri
 	return read.Err
 }
 
+// ReadByQuorum is Read, because the test server is its own quorum.
+func (r *replica) ReadByQuorum(ctx context.Context, caller *wire.Caller, query func(*queries.Reader, model.Interval) error) error {
+	return r.Read(ctx, caller, query)
+}
+
 func (r *replica) Write(_ context.Context, caller *wire.Caller, writes []*pb.Write) ([]*pb.WriteResult, error) {
 	proposal := &wire.Proposal{Caller: caller, Writes: writes, Format: uint32(migration.LatestFormat)}
 	for _, constraint := range writekind.ListOrderConstraints(writes) {

@@ -12,6 +12,8 @@ import (
 // Read is a linearizable query of the stored state.
 type Read struct {
 	Caller *wire.Caller
+	// Quorum requires a QuorumRound as the proof.
+	Quorum bool
 	// Query runs again if its answer rests on an expiry that is not final.
 	// Without a clock, its interval runs from the floor to the end of time.
 	Query func(*queries.Reader, model.Interval) error
@@ -39,8 +41,9 @@ func (c *Checker) TryRead(read *Read) bool {
 		now := c.readClocks()
 		// After a freeze, only evidence from a round after the arrival yields an interval that contains true time.
 		kind, _ := view.selectProofKind(wait.arrival, &clock.Stamp{}, now)
-		if kind == freshness.NoProof || kind != freshness.QuorumRound && view.ClockFailure != nil {
-			wait.awaitProof(view.canUseConfirmers(now) && view.ClockFailure == nil)
+		needsRound := read.Quorum || view.ClockFailure != nil
+		if kind == freshness.NoProof || kind != freshness.QuorumRound && needsRound {
+			wait.awaitProof(view.canUseConfirmers(now) && !needsRound)
 			return false
 		}
 		read.isExecuted = true

@@ -32,6 +32,7 @@ import (
 type Replica interface {
 	check.Backend
 	session.Replica
+	ReadByQuorum(ctx context.Context, caller *wire.Caller, query func(*queries.Reader, model.Interval) error) error
 	Write(ctx context.Context, caller *wire.Caller, writes []*pb.Write) ([]*pb.WriteResult, error)
 	check.ReadinessConfirmer
 	GetStatus() *pb.GetStatusResponse

@@ -75,31 +75,35 @@ func (s *service) runWrite(ctx context.Context, write *pb.Write) (*pb.WriteResul
 }
 
 func (s *service) Explain(ctx context.Context, request *pb.CheckRequest) (*pb.ExplainResponse, error) {
-	if err := codec.NewCheck(request).Err; err != nil {
-		return nil, err
+	check, read := codec.NewCheck(request), s.Replica.Read
+	if check.Err != nil {
+		return nil, check.Err
 	}
-	return runTimedQuery(ctx, s, (*queries.Reader).ExplainCheck, request)
+	if check.Quorum {
+		read = s.Replica.ReadByQuorum
+	}
+	return runTimedQuery(ctx, s, read, (*queries.Reader).ExplainCheck, request)
 }
 
 func (s *service) ListSubjects(ctx context.Context, request *pb.ListSubjectsRequest) (*pb.ListSubjectsResponse, error) {
-	return runTimedQuery(ctx, s, (*queries.Reader).ListSubjects, request)
+	return runTimedQuery(ctx, s, s.Replica.Read, (*queries.Reader).ListSubjects, request)
 }
 
 func (s *service) ListResources(ctx context.Context, request *pb.ListResourcesRequest) (*pb.ListResourcesResponse, error) {
-	return runTimedQuery(ctx, s, (*queries.Reader).ListResources, request)
+	return runTimedQuery(ctx, s, s.Replica.Read, (*queries.Reader).ListResources, request)
 }
 
 func (s *service) ListActions(ctx context.Context, request *pb.ListActionsRequest) (*pb.ListActionsResponse, error) {
-	return runTimedQuery(ctx, s, (*queries.Reader).ListActions, request)
+	return runTimedQuery(ctx, s, s.Replica.Read, (*queries.Reader).ListActions, request)
 }
 
 // runTimedQuery is runQuery for a query that needs a decision interval.
-func runTimedQuery[Request, Response any](ctx context.Context, s *service,
+func runTimedQuery[Request, Response any](ctx context.Context, s *service, read readFunc,
 	query func(*queries.Reader, *wire.Caller, Request, model.Interval) (Response, error), request Request,
 ) (Response, error) {
 	var response Response
 	caller := authn.GetCaller(ctx)
-	err := s.readState(ctx, caller, func(reader *queries.Reader, interval model.Interval) (err error) {
+	err := readStateWith(ctx, s, read, caller, func(reader *queries.Reader, interval model.Interval) (err error) {
 		if interval.Latest == model.MaxTime {
 			return cmp.Or(s.Replica.GetReadiness(), errNoInterval)
 		}
@@ -144,9 +148,18 @@ func runQuery[Request, Response any](ctx context.Context, s *service,
 	return response, err
 }
 
+// readFunc is Replica.Read or Replica.ReadByQuorum.
+type readFunc func(ctx context.Context, caller *wire.Caller, query func(*queries.Reader, model.Interval) error) error
+
 // readState runs a linearizable query in slices, each a long step of caller.
 func (s *service) readState(ctx context.Context, caller *wire.Caller, query func(*queries.Reader, model.Interval) error) error {
-	return s.readStateForSubject(ctx, caller.GetSubject(), caller, func(reader *queries.Reader, interval model.Interval) error {
+	return readStateWith(ctx, s, s.Replica.Read, caller, query)
+}
+
+func readStateWith(
+	ctx context.Context, s *service, read readFunc, caller *wire.Caller, query func(*queries.Reader, model.Interval) error,
+) error {
+	return runRead(ctx, s, read, caller.GetSubject(), caller, func(reader *queries.Reader, interval model.Interval) error {
 		if interval.Latest == model.MaxTime {
 			if failure := s.checkValidityWithoutClock(caller); failure != nil {
 				return failure
@@ -159,12 +172,19 @@ func (s *service) readState(ctx context.Context, caller *wire.Caller, query func
 func (s *service) readStateForSubject(
 	ctx context.Context, chargedSubject string, caller *wire.Caller, query func(*queries.Reader, model.Interval) error,
 ) error {
+	return runRead(ctx, s, s.Replica.Read, chargedSubject, caller, query)
+}
+
+func runRead(
+	ctx context.Context, s *service, read readFunc, chargedSubject string, caller *wire.Caller,
+	query func(*queries.Reader, model.Interval) error,
+) error {
 	request, err := s.Admission.StartRequest(chargedSubject, admission.Bulk)
 	defer request.Finish()
 	if err = cmp.Or(err, request.AddMemory(readBytes)); err != nil {
 		return err
 	}
-	return s.Replica.Read(ctx, caller, func(reader *queries.Reader, interval model.Interval) error {
+	return read(ctx, caller, func(reader *queries.Reader, interval model.Interval) error {
 		ctx, cancel := context.WithTimeoutCause(ctx, queryTimeout, errQueryTimeout)
 		defer cancel()
 		if err := request.StartLongStep(ctx); err != nil {
