@@ -3,7 +3,9 @@ package model
 import (
 	"bytes"
 	"errors"
+	"maps"
 	"math"
+	"slices"
 	"unicode/utf8"
 	"unsafe"
 
@@ -115,6 +117,18 @@ func (c Context) ToProto() *structpb.Struct {
 	fields := &structpb.Struct{}
 	_ = proto.Unmarshal(c.GetEncoding(), fields) // AliasContext has validated the encoding.
 	return fields
+}
+
+// GetMaxLength returns the highest number of elements in c, or in any object or list within it.
+func (c Context) GetMaxLength() int { return getMaxLength(structpb.NewStructValue(c.ToProto())) }
+
+func getMaxLength(value *structpb.Value) int {
+	elements := slices.AppendSeq(value.GetListValue().GetValues(), maps.Values(value.GetStructValue().GetFields()))
+	length := len(elements)
+	for _, element := range elements {
+		length = max(length, getMaxLength(element))
+	}
+	return length
 }
 
 // MarshalBinary implements encoding.BinaryMarshaler.

@@ -19,6 +19,7 @@ import (
 	"cel.dev/cel-go/common/ast"
 	"cel.dev/cel-go/common/cost"
 	"cel.dev/cel-go/common/overloads"
+	"cel.dev/cel-go/common/types"
 	"cel.dev/cel-go/ext"
 
 	"polaris.example/grantd/internal/model"
@@ -28,6 +29,10 @@ import (
 const (
 	// MaxCost bounds CEL's estimate of an expression's work on the largest context. A unit takes some tens of nanoseconds.
 	MaxCost = 50_000
+	// MaxStepCount bounds the work of a new expression on the largest context, including what CEL's estimate omits.
+	MaxStepCount = 1_000_000
+	// maxEvaluationStepCount, which is about a second, bounds the expressions that version 0.5.0 accepted without MaxStepCount.
+	maxEvaluationStepCount = 50_000_000
 	// maxRegexInstructionCount bounds the work of a regular expression for each byte of its input.
 	maxRegexInstructionCount = 500
 	// maxCachedProgramCount exceeds the number of conditions that a cluster can have.
@@ -49,21 +54,42 @@ var getEnvironment = sync.OnceValues(func() (*cel.Env, error) {
 type Program struct {
 	compiled cel.Program
 	// err is set in place of compiled.
-	err error
-	// costs[n] is the estimated cost if no object or list of the context has more than 2^n elements.
-	costs []int
+	err        error
+	checked    *cel.Ast
+	regexSizes map[string]regexSize
+	// stepCounts[n] bounds the work on a context of at most 2^n bytes.
+	stepCounts []int
 }
 
-// Validate refuses an expression that does not compile, is not a test, or may cost more than MaxCost.
+// Validate refuses an expression that does not compile, is not a test, or may exceed MaxCost or MaxStepCount.
 func Validate(field, expression string) *apierror.Error {
+	environment, err := getEnvironment()
+	if err != nil {
+		return apierror.From(err)
+	}
+	if parsed, issues := environment.Parse(expression); issues.Err() == nil {
+		if failure := model.ValidateCaseFolding(field, listRegexPatterns(parsed)...); failure != nil {
+			return failure
+		}
+	}
 	program := compileProgram(expression)
 	if program.err != nil {
 		return apierror.NewInvalid(field, "%v", program.err)
 	}
-	if worstCost := slices.Max(program.costs); worstCost > MaxCost {
+	estimate, err := environment.EstimateCost(program.checked, sizeEstimator(model.MaxContextElements))
+	if err != nil {
+		return apierror.NewInvalid(field, "%v", err)
+	}
+	if estimate.Max > MaxCost {
 		return apierror.NewForField(apierror.LimitExceeded, field,
 			"its estimated cost is %d for lists of %d elements, and the limit is %d; do not nest macros such as all and exists",
-			worstCost, model.MaxContextElements, MaxCost)
+			estimate.Max, model.MaxContextElements, MaxCost)
+	}
+	if stepCount := slices.Max(program.stepCounts); stepCount > MaxStepCount {
+		return apierror.NewForField(apierror.LimitExceeded, field,
+			"it can take %d steps on a context of %d bytes, and the limit is %d; "+
+				"use fewer or shorter regular expressions, and test or compare less within macros such as all and map",
+			stepCount, model.MaxContextBytes, MaxStepCount)
 	}
 	return nil
 }
@@ -73,20 +99,28 @@ func compileProgram(expression string) *Program {
 	if err != nil {
 		return &Program{err: err}
 	}
-	checked, err := checkExpression(environment, expression)
-	if err != nil {
+	program := &Program{}
+	if program.checked, err = checkExpression(environment, expression); err != nil {
 		return &Program{err: err}
 	}
-	program := &Program{}
-	for size := sizeEstimator(1); size <= model.MaxContextElements; size *= 2 {
-		estimate, err := environment.EstimateCost(checked, size)
-		if err != nil {
-			return &Program{err: err}
-		}
-		program.costs = append(program.costs, int(min(estimate.Max, math.MaxInt32)))
+	program.regexSizes = map[string]regexSize{}
+	for _, pattern := range listRegexPatterns(program.checked) {
+		program.regexSizes[pattern] = measureRegex(pattern)
 	}
-	program.compiled, program.err = environment.Program(checked, cel.EvalOptions(cel.OptOptimize))
+	for byteCount := 1; byteCount <= model.MaxContextBytes; byteCount *= 2 {
+		size := contextSize{byteCount: byteCount, length: min(byteCount/minElementBytes, model.MaxContextElements)}
+		program.stepCounts = append(program.stepCounts, program.estimateSteps(size))
+	}
+	program.compiled, program.err = environment.Program(program.checked, cel.EvalOptions(cel.OptOptimize))
 	return program
+}
+
+func (p *Program) estimateSteps(size contextSize) int {
+	// The comparison is also false for the NaN that an overflow of the estimate can give.
+	if stepCount := estimateWork(p.checked.NativeRep().Expr(), p.regexSizes, size); stepCount < math.MaxInt32 {
+		return int(stepCount)
+	}
+	return math.MaxInt32
 }
 
 func checkExpression(environment *cel.Env, expression string) (*cel.Ast, error) {
@@ -95,6 +129,7 @@ func checkExpression(environment *cel.Env, expression string) (*cel.Ast, error) 
 		if err := requireLiterals(ast.NavigateAST(checked.NativeRep())); err != nil {
 			return nil, err
 		}
+		flattenTypes(checked.NativeRep())
 		checked, issues = environment.Check(checked)
 	}
 	if issues.Err() != nil {
@@ -130,6 +165,18 @@ func requireLiterals(root ast.NavigableExpr) error {
 	return nil
 }
 
+// listRegexPatterns returns the string literals that are arguments of matches.
+func listRegexPatterns(expression *cel.Ast) (patterns []string) {
+	for _, call := range ast.MatchDescendants(ast.NavigateAST(expression.NativeRep()), ast.FunctionMatcher(overloads.Matches)) {
+		for _, argument := range call.AsCall().Args() {
+			if pattern, isString := argument.AsLiteral().(types.String); isString {
+				patterns = append(patterns, string(pattern))
+			}
+		}
+	}
+	return patterns
+}
+
 // sizeEstimator gives every value from the context one highest size.
 type sizeEstimator uint64
 
@@ -163,11 +210,25 @@ func GetProgram(expression string) *Program {
 	return program
 }
 
-// EstimateCost bounds the work of Evaluate on checkContext.
+// EstimateCost bounds the steps of Evaluate on checkContext.
 func (p *Program) EstimateCost(checkContext model.Context) int {
-	const minElementBytes = 4
+	stepCount, _ := p.getStepCount(checkContext)
+	return stepCount
+}
+
+// getStepCount returns an error if the expression does not compile, or must not be evaluated on checkContext.
+func (p *Program) getStepCount(checkContext model.Context) (int, error) {
 	if p.err != nil {
-		return 0
+		return 0, p.err
 	}
-	return p.costs[min(bits.Len(uint(len(checkContext.GetEncoding())/minElementBytes)), len(p.costs)-1)]
+	byteCount := len(checkContext.GetEncoding())
+	stepCount := p.stepCounts[bits.Len(uint(max(byteCount, 1)-1))]
+	if stepCount > maxEvaluationStepCount {
+		stepCount = p.estimateSteps(contextSize{byteCount: byteCount, length: checkContext.GetMaxLength()})
+	}
+	if stepCount > maxEvaluationStepCount {
+		return MaxCost, fmt.Errorf("its expression can take %d steps on this context, and the limit is %d; put a simpler expression",
+			stepCount, maxEvaluationStepCount)
+	}
+	return stepCount, nil
 }

@@ -73,8 +73,9 @@ func TestUnsuitableExpressionsAreRefused(t *testing.T) {
 	for expression, expected := range map[string]string{
 		`context.mfa ==`: "line 1, column 15",
 		`request.mfa`:    "the variables are",
-		"[1]" + strings.Repeat(".map(x, {x: x})", 60) + " == []": "keys of a map",
-		`1 + 1`: "expected bool",
+		"[1]" + strings.Repeat(".map(x, {x: x})", 60) + " == []":       "keys of a map",
+		`[context.a, request].size() > 0`:                              "line 1, column 13",
+		`1 + 1`:                                                        "expected bool",
 		`now < timestamp("2030-01-01T00:00:00Z")`:                      "now.isBefore",
 		`now.isWithin(duration("1 day"), context.at)`:                  "duration",
 		`cidr("10.0.0.0/88").containsIP(context.ip)`:                   "10.0.0.0/88",

@@ -46,8 +46,8 @@ func (*evaluation) Parent() cel.Activation { return nil }
 
 // Evaluate returns ALLOWED only if the expression is true at every time within interval.
 func (p *Program) Evaluate(checkContext model.Context, interval model.Interval) Result {
-	result := Result{Reason: pb.Reason_CONDITION_FAILED, NotBefore: model.MinTime, ExpiresAt: model.MaxTime, Err: p.err}
-	if p.err != nil {
+	result := Result{Reason: pb.Reason_CONDITION_FAILED, NotBefore: model.MinTime, ExpiresAt: model.MaxTime}
+	if _, result.Err = p.getStepCount(checkContext); result.Err != nil {
 		return result
 	}
 	variables := evaluationPool.Get().(*evaluation)

@@ -3,12 +3,14 @@ package service
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/server/admission"
 	"polaris.example/grantd/internal/state"
+	"polaris.example/grantd/internal/state/access"
 	"polaris.example/grantd/internal/state/queries"
 	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/wire"
@@ -32,8 +34,11 @@ func (v *batchValidator) validateWrite(ctx context.Context, write *pb.Write) *ap
 	}
 	summary := v.service.Replica.GetSummary()
 	actionsFailure := resolveOmittedActions(ctx, summary.GetClusterFormat(), write.GetRequestAccess())
-	if failure := state.ValidateRetry(write); failure != nil || cmp.Or(actionsFailure, validateAgainstState(summary, write)) == nil {
+	if failure := state.ValidateRetry(write); failure != nil {
 		return failure
+	}
+	if !v.putsForbiddenCondition(summary, write) && cmp.Or(actionsFailure, validateAgainstState(summary, write)) == nil {
+		return nil
 	}
 	if v.confirmed == nil {
 		v.request.EndStep()
@@ -45,11 +50,18 @@ func (v *batchValidator) validateWrite(ctx context.Context, write *pb.Write) *ap
 			return apierror.From(err)
 		}
 	}
-	if v.retries[write] {
-		// A node of an earlier release has accepted the first attempt.
+	if v.retries[write] || v.putsForbiddenCondition(v.confirmed, write) {
+		// A node of an earlier release has accepted the first attempt, or apply refuses the write and records that refusal.
 		return state.CheckFormat(v.confirmed, write)
 	}
 	return cmp.Or(actionsFailure, validateAgainstState(v.confirmed, write))
+}
+
+// putsForbiddenCondition reports whether write has an expression that must not be compiled, because the caller may not put it.
+func (v *batchValidator) putsForbiddenCondition(summary *tables.Summary, write *pb.Write) bool {
+	isPutCondition := func(step *pb.AtomicStep) bool { return step.GetPutCondition() != nil }
+	return (write.GetPutCondition() != nil || slices.ContainsFunc(write.GetAtomicWrite().GetWrites(), isPutCondition)) &&
+		!summary.Access.IsAuthorized(v.caller, access.PutCondition, access.Cluster)
 }
 
 func validateAgainstState(summary *tables.Summary, write *pb.Write) *apierror.Error {

@@ -27,10 +27,14 @@ func (r stateReplica) Read(_ context.Context, _ *wire.Caller, query func(*querie
 }
 
 func validateAsAdmin(f *statetest.Fixture, write *pb.Write) *apierror.Error {
+	return validateAsSubject(f, "admin", write)
+}
+
+func validateAsSubject(f *statetest.Fixture, subject string, write *pb.Write) *apierror.Error {
 	s := &service{Options: Options{Replica: stateReplica{fixture: f}, Admission: admission.NewController(1, 1<<30)}}
-	request, _ := s.Admission.StartRequest("admin", admission.Write)
+	request, _ := s.Admission.StartRequest(subject, admission.Write)
 	defer request.Finish()
-	validator := batchValidator{service: s, request: &request, caller: statetest.NewCaller("admin"), writes: []*pb.Write{write}}
+	validator := batchValidator{service: s, request: &request, caller: statetest.NewCaller(subject), writes: []*pb.Write{write}}
 	return validator.validateWrite(f.Context(), write)
 }
 
@@ -49,5 +53,16 @@ func TestUpdateMayKeepButNotAddAPaddedName(t *testing.T) {
 	for subject, expected := range map[string]string{"alice ": statetest.Succeeded, "bob ": apierror.InvalidArgument} {
 		update := f.NewUpdate(present, func(e *pb.Entitlement) { e.Requesters.Subjects = []string{subject} })
 		statetest.RequireReason(t, validateAsAdmin(f, update), expected)
+	}
+}
+
+func TestOnlyAnAuthorizedCallersExpressionIsCompiled(t *testing.T) {
+	const put = `put_condition {name: "c" expression: "context.mfa =="}`
+	for _, text := range []string{put, "atomic_write {writes {" + put + "}}"} {
+		f := statetest.NewFixture(t)
+		write := f.ParseWrite("%s", text)
+		statetest.RequireReason(t, validateAsAdmin(f, write), apierror.InvalidArgument, "column 15")
+		statetest.RequireReason(t, validateAsSubject(f, "bob", write), statetest.Succeeded)
+		f.ExpectWrite("bob", write, apierror.PermissionDenied)
 	}
 }

@@ -63,6 +63,9 @@ func validateDelegates(patterns []string) (failure *apierror.Error) {
 
 // validateTicketPattern precedes the proposal, so that no outcome has an error text of package regexp.
 func validateTicketPattern(pattern string) *apierror.Error {
+	if failure := model.ValidateCaseFolding(ticketPatternField, pattern); failure != nil {
+		return failure
+	}
 	parsed, err := syntax.Parse(pattern, syntax.Perl)
 	if err != nil {
 		return apierror.NewInvalid(ticketPatternField, "%v", err)

@@ -53,3 +53,12 @@ func TestUnsuitableTicketPatternsAreRefused(t *testing.T) {
 		statetest.RequireReason(t, state.ValidateWrite(write), expected)
 	}
 }
+
+func TestTicketPatternWithWideFoldedRangesIsRefused(t *testing.T) {
+	f := statetest.NewFixture(t)
+	for pattern, expected := range map[string]string{`(?i)inc-[0-9а-я]+`: statetest.Succeeded, `(?i)[B-\x{1e942}]`: apierror.LimitExceeded} {
+		write := f.ParseWrite(`create_entitlement {entitlement {
+			name: "db" resource: "db" actions: "read" requesters {subjects: "alice"} ticket_pattern: %q}}`, pattern)
+		statetest.RequireReason(t, state.ValidateWrite(write), expected)
+	}
+}
