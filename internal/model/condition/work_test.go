@@ -15,7 +15,8 @@ import (
 	"polaris.example/grantd/internal/model/apierror"
 )
 
-const secretScan = `context.labels.all(label, !context.text.matches("[A-Za-z0-9+/]{40,240}=") && !context.text.matches("[0-9a-f]{32,240}:"))`
+const secretScan = `context.labels.all(label, !context.text.matches("[A-Za-z0-9+/]{40,240}=") &&
+	!context.text.matches("[0-9a-f]{32,240}:"))`
 
 var sharedLists = "[[1]" + strings.Repeat(".map(x,[x,x,x,x,x,x,x,x])", 14) + "].all(y,y==y)"
 
@@ -28,15 +29,16 @@ func measureAllocatedBytes(run func()) uint64 {
 }
 
 func newLabelContext(t *testing.T, labelCount, textBytes int) model.Context {
-	return parseContext(t, fmt.Sprintf(`{"labels": [%s"x"], "text": %q}`, strings.Repeat(`"x",`, labelCount-1), strings.Repeat("z", textBytes)))
+	labels, text := strings.Repeat(`"x",`, labelCount-1), strings.Repeat("z", textBytes)
+	return parseContext(t, fmt.Sprintf(`{"labels": [%s"x"], "text": %q}`, labels, text))
 }
 
-// The type checker allocates in each of its steps. Each expression is short enough to end without the bound, after a gigabyte or more.
+// The type checker allocates in each of its steps. Each expression is short enough to end without the bound too.
 func TestCompilationIsBoundedForGrowingTypes(t *testing.T) {
 	for _, expression := range []string{
 		"[1]" + strings.Repeat(".map(x,[{}].filter(m,m[x]==x)[0])", 13) + ".size()>0",
 		"[[1]]" + strings.Repeat(".map(x,[[][0]].filter(m,m[x]==x)[0])", 13) + ".size()>0",
-		"[[1]].all(a," + strings.Repeat("[].all(b,b[a]==a&&[].all(a,a[b]==b&&", 7) + "true" + strings.Repeat("))", 7) + ")",
+		"[[1]].all(a," + strings.Repeat("[].all(b,b[a]==a&&[].all(a,a[b]==b&&", 9) + "true" + strings.Repeat("))", 9) + ")",
 		strings.Repeat("[", 240) + "1" + strings.Repeat("]", 240) + "==[]",
 		strings.Repeat("type(", 240) + "1" + strings.Repeat(")", 240) + "==int",
 		"[1]" + strings.Repeat(".map(x,{1:{1:x}})", 60) + "==[]",
