@@ -9,6 +9,7 @@ import (
 	"time"
 
 	gooidc "github.com/coreos/go-oidc/v3/oidc"
+	"github.com/go-jose/go-jose/v4/json"
 	"github.com/go-jose/go-jose/v4/jwt"
 
 	"polaris.example/grantd/internal/config"
@@ -32,14 +33,27 @@ const (
 // oktaUserIDPattern matches the claim "sub" of Okta. That of Entra ID is longer.
 var oktaUserIDPattern = regexp.MustCompile(`^00u[-0-9A-Za-z]{1,17}$`)
 
+// getRegisteredClaims matches the claims' names exactly. The fields of token come from encoding/json,
+// which ignores letter case, so that a custom claim such as "EXP" or "Aud" would replace a registered one.
+func getRegisteredClaims(token *gooidc.IDToken) (registered jwt.Claims, err error) {
+	var payload json.RawMessage
+	if err = token.Claims(&payload); err == nil {
+		err = json.Unmarshal(payload, &registered)
+	}
+	return registered, err
+}
+
 // mapClaims returns the caller that a token with a verified signature and issuer identifies.
 func mapClaims(settings *config.OIDC, token *gooidc.IDToken) (*wire.Caller, error) {
-	var registered jwt.Claims
 	var claims map[string]any
-	if token.Claims(&registered) != nil || token.Claims(&claims) != nil || registered.Expiry == nil {
+	registered, err := getRegisteredClaims(token)
+	if err != nil || token.Claims(&claims) != nil || registered.Expiry == nil {
 		return nil, fmt.Errorf("it has no numeric %q claim, or a malformed registered claim", "exp")
 	}
-	if err := checkRecipient(settings, token.Audience, claims); err != nil {
+	if registered.Issuer != token.Issuer {
+		return nil, fmt.Errorf(`its claim "iss" is %s, expected %s`, model.Quote(registered.Issuer), model.Quote(token.Issuer))
+	}
+	if err := checkRecipient(settings, registered.Audience, claims); err != nil {
 		return nil, err
 	}
 	subject, err := mapSubject(settings, claims)

@@ -1,6 +1,7 @@
 package oidc
 
 import (
+	"fmt"
 	"reflect"
 	"strings"
 	"testing"
@@ -156,4 +157,30 @@ func TestIssueTimeIsCorrectedOnlyForATokenThatEntraIDHasBackdated(t *testing.T) 
 		testutil.RequireEqual(t, name+": correction", time.Duration(caller.IssuedUnixNanos)-claimedSeconds*time.Second, test.correction)
 		testutil.RequireEqual(t, name+": sign-in", time.Duration(caller.SignedInUnixNanos), (claimedSeconds-60)*time.Second)
 	}
+}
+
+func TestClaimInAnotherLetterCaseReplacesNoRegisteredOne(t *testing.T) {
+	key := newKey()
+	f := newFixture(t, key, "")
+	signClaims := func(issuer, audience, custom string) string {
+		return f.signPayload(key, fmt.Appendf(nil,
+			`{"iss": %q, "aud": %q, "sub": "system:serviceaccount:a:b", "exp": 1000, "nbf": 900, "iat": 900, `+
+				`"email": "alice@example.com", "email_verified": true, %s}`, issuer, audience, custom))
+	}
+	token := signClaims(f.issuer, "cli", `"EXP": 2000, "Nbf": 100, "IAT": 950, "SUB": "system:serviceaccount:c:d"`)
+	caller, failure := f.verifier.VerifyToken(t.Context(), token)
+	testutil.RequireEqual(t, "the refusal", failure, nil)
+	testutil.RequireEqual(t, "the expiry, the start and the issue time",
+		[3]int64{caller.NotAfterUnixNanos, caller.NotBeforeUnixNanos, caller.IssuedUnixNanos}, [3]int64{1000e9, 840e9, 900e9})
+	tokenID, err := GetTokenID(token)
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, "the ID that a sign-out revokes", tokenID, caller.TokenId)
+	f.expectReason(signClaims(f.issuer, "wiki", `"AUD": "cli"`), apierror.Unauthenticated, "audience")
+	f.expectReason(signClaims("https://other.example", "cli", fmt.Sprintf(`"ISS": %q`, f.issuer)), apierror.Unauthenticated, `"iss"`)
+
+	verified, err := f.verifier.latest.Load().keys.verifier.Verify(t.Context(), token)
+	testutil.RequireNoError(t, err)
+	caller, err = mapServiceAccountClaims(f.verifier.settings, verified)
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, "the service account", caller.Subject, f.verifier.settings.SubjectPrefix+"a:b")
 }

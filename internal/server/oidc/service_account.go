@@ -74,9 +74,13 @@ func parseUnverifiedIssuer(token string) string {
 }
 
 func mapServiceAccountClaims(settings *config.OIDC, token *gooidc.IDToken) (*wire.Caller, error) {
-	account, isServiceAccount := strings.CutPrefix(token.Subject, serviceAccountClaimPrefix)
+	registered, err := getRegisteredClaims(token)
+	if err != nil {
+		return nil, fmt.Errorf("it has a malformed registered claim: %w", err)
+	}
+	account, isServiceAccount := strings.CutPrefix(registered.Subject, serviceAccountClaimPrefix)
 	if !isServiceAccount {
-		return nil, fmt.Errorf(`its claim "sub" is %s, expected %sNAMESPACE:NAME`, model.Quote(token.Subject), serviceAccountClaimPrefix)
+		return nil, fmt.Errorf(`its claim "sub" is %s, expected %sNAMESPACE:NAME`, model.Quote(registered.Subject), serviceAccountClaimPrefix)
 	}
 	caller, err := mapClaims(settings, token)
 	if err != nil {

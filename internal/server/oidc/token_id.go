@@ -1,10 +1,10 @@
 package oidc
 
 import (
-	"encoding/json"
 	"fmt"
 
 	"github.com/go-jose/go-jose/v4"
+	"github.com/go-jose/go-jose/v4/json"
 	"github.com/go-jose/go-jose/v4/jwt"
 
 	"polaris.example/grantd/internal/model"

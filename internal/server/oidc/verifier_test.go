@@ -69,6 +69,10 @@ func (f *fixture) signToken(key *jose.JSONWebKey, changes map[string]any) string
 	maps.Copy(claims, changes)
 	maps.DeleteFunc(claims, func(_ string, value any) bool { return value == nil })
 	payload, _ := json.Marshal(claims)
+	return f.signPayload(key, payload)
+}
+
+func (f *fixture) signPayload(key *jose.JSONWebKey, payload []byte) string {
 	signer, _ := jose.NewSigner(jose.SigningKey{Algorithm: jose.EdDSA, Key: key}, nil)
 	signature, err := signer.Sign(payload)
 	if err != nil {
