@@ -49,8 +49,7 @@ func (p *Policy) walkScopes(caller *wire.Caller, role Role) iter.Seq2[Principal,
 
 // setScopes replaces the scopes of key, and removes it if there are none.
 func (p *Policy) setScopes(key binding, scopes []*pb.RoleScope) {
-	p.TenantNames.countScopes(p.scopes.getValue(key), -1)
-	p.TenantNames.countScopes(scopes, 1)
+	p.TenantNames.replaceScopes(p.scopes.getValue(key), scopes)
 	if len(scopes) == 0 {
 		p.scopes.deleteKey(key)
 	} else {

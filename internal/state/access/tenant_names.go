@@ -1,21 +1,47 @@
 package access
 
 import (
+	"iter"
+	"maps"
+	"slices"
 	"strings"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/model/apierror"
 )
 
 // NamePrefixEnds has the characters in which a name prefix can end, so that the prefix "acme." does not cover "acme2.admins".
 const NamePrefixEnds = ".-_:/"
 
 // TenantNames is the names of stored groups and action sets that start with the name prefix of a present binding.
-type TenantNames struct{ scopeCountsByPrefix shardedMap[string, int] }
+type TenantNames struct {
+	// scopeCountsByPrefix counts, for each name prefix, the bindings that have it with each resource pattern.
+	scopeCountsByPrefix shardedMap[string, map[string]int]
+	// longerPrefixes lists the present name prefixes that start with a key. The values of both maps are replaced, never modified.
+	longerPrefixes shardedMap[string, []string]
+}
+
+func (n *TenantNames) markShared() {
+	n.scopeCountsByPrefix.markShared()
+	n.longerPrefixes.markShared()
+}
+
+// walkPrefixes yields each beginning of name that could be a name prefix.
+func walkPrefixes(name string) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for index := range len(name) {
+			if strings.IndexByte(NamePrefixEnds, name[index]) >= 0 && !yield(name[:index+1]) {
+				return
+			}
+		}
+	}
+}
 
 // Contains reports whether name is one of n.
 func (n *TenantNames) Contains(name string) bool {
-	for index := range len(name) {
-		if strings.IndexByte(NamePrefixEnds, name[index]) >= 0 && n.scopeCountsByPrefix.getValue(name[:index+1]) > 0 {
+	for prefix := range walkPrefixes(name) {
+		if len(n.scopeCountsByPrefix.getValue(prefix)) > 0 {
 			return true
 		}
 	}
@@ -28,15 +54,88 @@ func (n *TenantNames) CanListName(permission *Permission, name string, belongsTo
 	return permission.CoversName(name) || !belongsToTenant && !n.Contains(name)
 }
 
-// countScopes takes a sign of 1 for added scopes, and -1 for removed ones.
-func (n *TenantNames) countScopes(scopes []*pb.RoleScope, sign int) {
-	for _, scope := range scopes {
-		switch count := n.scopeCountsByPrefix.getValue(scope.NamePrefix) + sign; {
-		case scope.NamePrefix == "":
-		case count > 0:
-			n.scopeCountsByPrefix.setValue(scope.NamePrefix, count)
-		default:
-			n.scopeCountsByPrefix.deleteKey(scope.NamePrefix)
+// CheckOverlap refuses to bind prefix with patterns if one tenant would then have the names of another, but not its resources.
+// field names the request's prefix.
+func (n *TenantNames) CheckOverlap(field, prefix string, patterns []string) *apierror.Error {
+	if prefix == "" {
+		return nil
+	}
+	for shorter := range walkPrefixes(prefix[:len(prefix)-1]) {
+		if outer := n.listPatterns(shorter); len(outer) > 0 {
+			if refusal := checkNesting(field, shorter, outer, prefix, patterns); refusal != nil {
+				return refusal
+			}
+		}
+	}
+	outer := append(n.listPatterns(prefix), patterns...)
+	for _, longer := range n.longerPrefixes.getValue(prefix) {
+		if refusal := checkNesting(field, prefix, outer, longer, n.listPatterns(longer)); refusal != nil {
+			return refusal
+		}
+	}
+	return nil
+}
+
+func (n *TenantNames) listPatterns(prefix string) []string {
+	return slices.Sorted(maps.Keys(n.scopeCountsByPrefix.getValue(prefix)))
+}
+
+func checkNesting(field, shorter string, outerPatterns []string, longer string, innerPatterns []string) *apierror.Error {
+	for _, inner := range innerPatterns {
+		pattern := model.NewPattern(inner)
+		if !slices.ContainsFunc(outerPatterns, func(outer string) bool { return model.NewPattern(outer).Covers(pattern) }) {
+			return apierror.NewForField(apierror.FailedPrecondition, field,
+				"the prefix %s would cover the groups and action sets of the prefix %s, but none of its scopes covers %s; "+
+					"give the two tenants prefixes of which neither starts with the other",
+				model.Quote(shorter), model.Quote(longer), model.Quote(inner))
+		}
+	}
+	return nil
+}
+
+// replaceScopes counts the scopes of one binding as next in place of previous.
+func (n *TenantNames) replaceScopes(previous, next []*pb.RoleScope) {
+	changed := map[string]map[string]int{}
+	countScopes := func(scopes []*pb.RoleScope, sign int) {
+		for _, scope := range scopes {
+			prefix := scope.NamePrefix
+			if prefix == "" {
+				continue
+			}
+			if changed[prefix] == nil {
+				changed[prefix] = map[string]int{}
+				maps.Copy(changed[prefix], n.scopeCountsByPrefix.getValue(prefix))
+			}
+			if changed[prefix][scope.Resource] += sign; changed[prefix][scope.Resource] == 0 {
+				delete(changed[prefix], scope.Resource)
+			}
+		}
+	}
+	countScopes(previous, -1)
+	countScopes(next, 1)
+	for _, prefix := range slices.Sorted(maps.Keys(changed)) {
+		n.setScopeCounts(prefix, changed[prefix])
+	}
+}
+
+func (n *TenantNames) setScopeCounts(prefix string, counts map[string]int) {
+	wasPresent, isPresent := len(n.scopeCountsByPrefix.getValue(prefix)) > 0, len(counts) > 0
+	if isPresent {
+		n.scopeCountsByPrefix.setValue(prefix, counts)
+	} else {
+		n.scopeCountsByPrefix.deleteKey(prefix)
+	}
+	if wasPresent == isPresent {
+		return
+	}
+	for shorter := range walkPrefixes(prefix[:len(prefix)-1]) {
+		longer := slices.Clone(n.longerPrefixes.getValue(shorter))
+		if position, _ := slices.BinarySearch(longer, prefix); isPresent {
+			n.longerPrefixes.setValue(shorter, slices.Insert(longer, position, prefix))
+		} else if len(longer) > 1 {
+			n.longerPrefixes.setValue(shorter, slices.Delete(longer, position, position+1))
+		} else {
+			n.longerPrefixes.deleteKey(shorter)
 		}
 	}
 }

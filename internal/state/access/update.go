@@ -18,7 +18,7 @@ func (p *Policy) Clone() *Policy {
 	clone.rolesBySubject.markShared()
 	clone.rolesByGroup.markShared()
 	clone.scopes.markShared()
-	clone.TenantNames.scopeCountsByPrefix.markShared()
+	clone.TenantNames.markShared()
 	clone.revokedSerials.markShared()
 	clone.suspendedSubjects.markShared()
 	clone.suspendedSpellings.markShared()

@@ -12,6 +12,7 @@ import (
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/state/access"
 	"polaris.example/grantd/internal/state/execution"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/removals"
 )
 
@@ -56,6 +57,9 @@ func (o addRoleOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
 	role, _ := access.ParseRole(o.Role)
 	principal := getRolePrincipal(o.RoleRequest)
 	scopes, refusal := addScopes(e.Summary.Access.GetScopes(principal, role), o.RoleRequest)
+	if refusal == nil && e.HasRule(migration.NamePrefixesDoNotOverlap) {
+		refusal = e.Summary.Access.TenantNames.CheckOverlap(namePrefixField, o.NamePrefix, o.Scopes)
+	}
 	if refusal == nil {
 		e.Policy.AddRole(principal, role, scopes...)
 		e.GetPersonWriter().RemoveDormantRole(o.Subject, o.Role, o.Scopes)
