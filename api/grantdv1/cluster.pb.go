@@ -1150,9 +1150,12 @@ type GetStatusResponse struct {
 	// How long the present write to the log has taken so far; unset while there is none.
 	RunningSyncDuration *durationpb.Duration `protobuf:"bytes,96,opt,name=running_sync_duration,json=runningSyncDuration,proto3" json:"running_sync_duration,omitempty"`
 	// With include_peer_statuses: the statuses of the other nodes that answered, without their settings and certificates.
-	PeerStatuses  []*GetStatusResponse `protobuf:"bytes,290,rep,name=peer_statuses,json=peerStatuses,proto3" json:"peer_statuses,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PeerStatuses []*GetStatusResponse `protobuf:"bytes,290,rep,name=peer_statuses,json=peerStatuses,proto3" json:"peer_statuses,omitempty"`
+	// The subdirectories of the data directory with the log and the state that the replica gave up because
+	// a quorum had derived other results from the same log, as of its start. They stay until an operator deletes them.
+	RetainedStores []string `protobuf:"bytes,320,rep,name=retained_stores,json=retainedStores,proto3" json:"retained_stores,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -1559,6 +1562,13 @@ func (x *GetStatusResponse) GetRunningSyncDuration() *durationpb.Duration {
 func (x *GetStatusResponse) GetPeerStatuses() []*GetStatusResponse {
 	if x != nil {
 		return x.PeerStatuses
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetRetainedStores() []string {
+	if x != nil {
+		return x.RetainedStores
 	}
 	return nil
 }
@@ -1992,8 +2002,11 @@ type NodeStatus struct {
 	// True for a reachable voter that has answered none of the answering replica's lease rounds within the
 	// last second: messages arrive in one direction only, or the voter is recovering.
 	RepliesMissing bool `protobuf:"varint,40,opt,name=replies_missing,json=repliesMissing,proto3" json:"replies_missing,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The first compared log index at which the node had derived other results from the same log
+	// than the answering replica; 0 if their latest results were equal. The difference can be older.
+	OutcomeMismatchIndex uint64 `protobuf:"varint,50,opt,name=outcome_mismatch_index,json=outcomeMismatchIndex,proto3" json:"outcome_mismatch_index,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -2094,6 +2107,13 @@ func (x *NodeStatus) GetRepliesMissing() bool {
 		return x.RepliesMissing
 	}
 	return false
+}
+
+func (x *NodeStatus) GetOutcomeMismatchIndex() uint64 {
+	if x != nil {
+		return x.OutcomeMismatchIndex
+	}
+	return 0
 }
 
 // ProofStatus says how a replica proves that its answers are current, and why.
@@ -2632,7 +2652,7 @@ const file_grantd_v1_cluster_proto_rawDesc = "" +
 	"\x13ConfirmDisksRequest\"\x16\n" +
 	"\x14ConfirmDisksResponse\"F\n" +
 	"\x10GetStatusRequest\x122\n" +
-	"\x15include_peer_statuses\x18\x01 \x01(\bR\x13includePeerStatuses\"\xe5\x13\n" +
+	"\x15include_peer_statuses\x18\x01 \x01(\bR\x13includePeerStatuses\"\x8f\x14\n" +
 	"\x11GetStatusResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x1d\n" +
@@ -2697,7 +2717,8 @@ const file_grantd_v1_cluster_proto_rawDesc = "" +
 	"\x16peak_quota_utilization\x18[ \x01(\x01R\x14peakQuotaUtilization\x12M\n" +
 	"\x15max_clock_uncertainty\x18_ \x01(\v2\x19.google.protobuf.DurationR\x13maxClockUncertainty\x12M\n" +
 	"\x15running_sync_duration\x18` \x01(\v2\x19.google.protobuf.DurationR\x13runningSyncDuration\x12B\n" +
-	"\rpeer_statuses\x18\xa2\x02 \x03(\v2\x1c.grantd.v1.GetStatusResponseR\fpeerStatuses\"\xb3\x02\n" +
+	"\rpeer_statuses\x18\xa2\x02 \x03(\v2\x1c.grantd.v1.GetStatusResponseR\fpeerStatuses\x12(\n" +
+	"\x0fretained_stores\x18\xc0\x02 \x03(\tR\x0eretainedStores\"\xb3\x02\n" +
 	"\x0eResourceStatus\x12,\n" +
 	"\x12disk_reserve_bytes\x18\x01 \x01(\x04R\x10diskReserveBytes\x12\x19\n" +
 	"\bdisk_low\x18\x02 \x01(\bR\adiskLow\x124\n" +
@@ -2739,7 +2760,7 @@ const file_grantd_v1_cluster_proto_rawDesc = "" +
 	"\bsubjects\x18\b \x03(\tR\bsubjects\x12\x16\n" +
 	"\x06groups\x18\t \x03(\tR\x06groups\x12 \n" +
 	"\vcertificate\x18\n" +
-	" \x01(\fR\vcertificate\"\xa0\x03\n" +
+	" \x01(\fR\vcertificate\"\xd6\x03\n" +
 	"\n" +
 	"NodeStatus\x12#\n" +
 	"\x04node\x18\x01 \x01(\v2\x0f.grantd.v1.NodeR\x04node\x12\x1c\n" +
@@ -2752,7 +2773,8 @@ const file_grantd_v1_cluster_proto_rawDesc = "" +
 	"\x0ecommitted_node\x18) \x01(\v2\x0f.grantd.v1.NodeR\rcommittedNode\x124\n" +
 	"\rrejected_node\x18* \x01(\v2\x0f.grantd.v1.NodeR\frejectedNode\x12)\n" +
 	"\x10supported_format\x18\x14 \x01(\rR\x0fsupportedFormat\x12'\n" +
-	"\x0freplies_missing\x18( \x01(\bR\x0erepliesMissing\"\xce\x02\n" +
+	"\x0freplies_missing\x18( \x01(\bR\x0erepliesMissing\x124\n" +
+	"\x16outcome_mismatch_index\x182 \x01(\x04R\x14outcomeMismatchIndex\"\xce\x02\n" +
 	"\vProofStatus\x12/\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1b.grantd.v1.ProofStatus.KindR\x04kind\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x12\n" +

@@ -15,6 +15,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.job }} has no leader, so writes and revocations fail."
+      - alert: GrantdReplicasDiverged
+        expr: max by (job) (grantd_outcome_mismatches + grantd_retained_stores) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Replicas of {{ $labels.job }} have derived different results from the same log, so an acknowledged write may be lost."
       - alert: GrantdNoFaultTolerance
         # The time needs three witnesses with any number of voters.
         expr: >-

@@ -40,6 +40,19 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, job: grantd}
             exp_annotations: {summary: "grantd has no leader, so writes and revocations fail."}
+  - name: GrantdReplicasDiverged, a mismatch and then a retained store
+    interval: 1m
+    input_series:
+      - {series: 'grantd_outcome_mismatches{job="grantd",instance="a1"}', values: 0x9 3x4 0x15}
+      - {series: 'grantd_retained_stores{job="grantd",instance="a1"}', values: 0x14 2x15}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: GrantdReplicasDiverged}
+      - eval_time: 12m
+        alertname: GrantdReplicasDiverged
+        exp_alerts: &diverged
+          - exp_labels: {severity: critical, job: grantd}
+            exp_annotations: {summary: "Replicas of grantd have derived different results from the same log, so an acknowledged write may be lost."}
+      - {eval_time: 20m, alertname: GrantdReplicasDiverged, exp_alerts: *diverged}
   - name: GrantdNoFaultTolerance, a check replica does not count
     interval: 1m
     input_series:

@@ -115,6 +115,15 @@ func listStatusNotes(r admin.StatusReport) (notes []string) {
 	if r.Status.GetOperatorAction() != "" {
 		notes = append(notes, "operator action: "+r.Status.GetOperatorAction())
 	}
+	for _, peer := range r.Status.GetNodes() {
+		if index := peer.GetOutcomeMismatchIndex(); index != 0 {
+			name := peer.GetNode().GetName()
+			notes = append(notes, fmt.Sprintf("%s has derived other results from the same log, at or before index %d", name, index))
+		}
+	}
+	if stores := r.Status.GetRetainedStores(); len(stores) > 0 {
+		notes = append(notes, "retained after a divergence: "+strings.Join(stores, ", "))
+	}
 	if r.Status.GetGrantsSuspended() {
 		notes = append(notes, `grants are suspended after a data loss; see "grantd recover accept-grants --help"`)
 	}

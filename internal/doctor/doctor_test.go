@@ -44,6 +44,16 @@ func TestDiagnoseWhatADevClusterCannotInject(t *testing.T) {
 			a1.Ready, a1.Phase, a1.OperatorAction = false, recovery.PhaseColdStart, recovery.FreeSpaceAction
 			a1.Resources = &pb.ResourceStatus{StateSizeBytes: a1.DiskAvailableBytes + 1}
 		},
+		"critical replicas_diverged a1": func(_ *Input, a1 *pb.GetStatusResponse) { a1.Nodes[1].OutcomeMismatchIndex = 7 },
+		"critical replicas_diverged a1,a2; critical replicas_diverged b1,b2": func(input *Input, _ *pb.GetStatusResponse) {
+			for index, observation := range input.Observations[:4] {
+				observation.Status.Ready, observation.Status.Phase = false, recovery.PhaseRecovering
+				for _, peer := range observation.Status.Nodes[2-index/2*2:][:2] {
+					peer.OutcomeMismatchIndex = 7
+				}
+			}
+		},
+		"critical diverged_store_retained a1": func(_ *Input, a1 *pb.GetStatusResponse) { a1.RetainedStores = []string{"log-00000001"} },
 		"warning recovery_not_permitted a1": func(_ *Input, a1 *pb.GetStatusResponse) {
 			a1.Authorities = []*pb.AuthorityStatus{{KeyFingerprint: "own", Subjects: []string{"user:*", "grantd:stage-node"}}}
 		},

@@ -115,7 +115,7 @@ func (m *raftMember) sendRound(recipients membership.Values) {
 	isClockValid := n.clocks.getClockFailure() == nil && !n.stopping
 	cluster := n.getCluster()
 	n.sentRound = m.leases.SendRound(n.environment.ReadClocks(), nonce, m.getLeaseDurations(), recipients, &wire.LeaseRequest{
-		LeaseRequested:           isClockValid && m.isServing() && !n.config.DisableLeases,
+		LeaseRequested:           isClockValid && m.isServing() && !n.config.DisableLeases && !m.divergence.MayHaveDiverged(),
 		ClockValid:               isClockValid,
 		LeaderCostNanos:          int64(cluster.GetLeaderCost(m.hasQuorum())),
 		UnlinkedVoters:           cluster.ListUnlinkedVoters(),
@@ -127,6 +127,10 @@ func (m *raftMember) sendRound(recipients membership.Values) {
 func (m *raftMember) handleLeaseRequest(from exchange.Identity, request *wire.LeaseRequest) {
 	n := m.node
 	n.peers.GetPeer(from.Node).ObserveRequest(n.tick, request)
+	if m.divergence.MayHaveDiverged() {
+		// A restarted replica has compared no hash yet, and would serve with this reply.
+		return
+	}
 	reply := m.leases.HandleRequest(n.clocks.getLeaseClock(), from, request)
 	if reply == nil {
 		return

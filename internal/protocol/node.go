@@ -305,7 +305,9 @@ func (n *Node) Flush() {
 		}
 		n.diskWork.StartQueuedAction()
 		n.publishView()
-		if n.member != nil {
+		if n.member != nil && n.member.divergence.MayHaveDiverged() {
+			n.forwarder.FailWrites()
+		} else if n.member != nil {
 			n.forwarder.AcknowledgeWrites(n.member.leases.GetAcknowledgedIndex())
 		}
 

@@ -49,6 +49,7 @@ func (n *Node) GetStatus() *pb.GetStatusResponse {
 	status.IndependentCallersIgnored = n.config.HasIndependentCallers && !n.config.canUseCallerClocks()
 	status.ConfirmedCheckCount, status.Proof = n.GetCheckCount(freshness.Confirmation), n.getProofStatus(view, now)
 	status.Membership = getMembershipStatus(n)
+	status.RetainedStores = n.disk.GetRetainedStores()
 	status.HistoryId = n.summary.GetHistoryID()
 	status.MaxClockUncertainty = durationpb.New(cmp.Or(n.config.MaxUncertainty, clock.DefaultMaxUncertainty))
 	if n.diskWork.IsAppending() {
@@ -84,6 +85,9 @@ func (n *Node) GetStatus() *pb.GetStatusResponse {
 		n.trust.replacements.DescribeNode(record, nodeStatus)
 		isAsked := n.member != nil && node.Voter && node.Name != n.config.Node
 		nodeStatus.RepliesMissing = isAsked && nodeStatus.Reachable && !peer.HasRoundTrip(n.tick)
+		if n.member != nil {
+			nodeStatus.OutcomeMismatchIndex = n.member.divergence.GetMismatchIndex(peer.RaftID)
+		}
 		if interval, found := n.clocks.tracker.GetNodeInterval(node.Name, now); found {
 			nodeStatus.Interval = interval.ToProto()
 		}

@@ -39,6 +39,8 @@ func (n *Node) publishView() {
 		view.Refusal = ErrStopping
 	case m == nil || !m.isServing():
 		view.Refusal = errRecovering
+	case m.divergence.MayHaveDiverged():
+		view.Refusal = errDiverged
 	case n.machine == nil:
 		view.Refusal = errInstalling
 	case !m.hasQuorum():

@@ -108,12 +108,16 @@ type Disk struct {
 	pinnedIndex atomic.Uint64
 	failure     atomic.Pointer[error]
 	abandonOnce sync.Once
+	// retainedStores is constant after Open.
+	retainedStores []string
+	// isFullReplayDisabled is set by DisableFullReplay.
+	isFullReplayDisabled atomic.Bool
 	// entryBuffer belongs to the goroutine that calls Save or Install.
 	entryBuffer []byte
 
 	// The locks are listed in the order of acquisition.
 
-	// compactMutex serializes Compact, Install and Close.
+	// compactMutex serializes Compact, Install, MarkDiverged and Close.
 	compactMutex sync.Mutex
 	// flushCountdown is the rest of flushSpacing. compactMutex guards it.
 	flushCountdown int
@@ -256,21 +260,12 @@ func (d *Disk) recordFailure(err error) error {
 	if errors.Is(err, kv.ErrCorrupt) {
 		d.abandonOnce.Do(func() {
 			d.options.Logger.Error("disk is corrupt; it will open as empty", "error", err)
-			marker, markErr := d.volume.Open(d.newStoreName(logPrefix), kv.ProfileLog)
-			if markErr == nil {
-				markErr = marker.Close()
-			}
-			if markErr != nil {
+			if markErr := d.createEmptyStore(d.newStoreName(logPrefix)); markErr != nil {
 				d.options.Logger.Error("cannot record disk corruption", "error", markErr)
 			}
 		})
 	}
 	return err
-}
-
-// MarkCorrupt makes all later writes fail, and the next Open find an empty disk. It returns the error of those writes.
-func (d *Disk) MarkCorrupt(cause error) error {
-	return d.recordFailure(fmt.Errorf("%w: %w", kv.ErrCorrupt, cause))
 }
 
 // recordCorruption is recordFailure for reads, whose other errors leave the disk usable.

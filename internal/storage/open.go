@@ -36,7 +36,7 @@ func Open(volume kv.Volume, options Options) (*Disk, error) {
 	if err != nil {
 		return nil, err
 	}
-	d := &Disk{storeDirectory: storeDirectory{volume: volume, options: options}}
+	d := &Disk{storeDirectory: storeDirectory{volume: volume, options: options}, retainedStores: listRetainedStores(names)}
 	d.PinLog(NoPin)
 	for _, name := range names {
 		generation := parseGeneration(name)

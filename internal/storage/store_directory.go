@@ -99,12 +99,12 @@ func (p *statePreview) openState(name string, base kv.Store, openMachine func(kv
 	return &stateStore{name: name, store: store, machine: machine}, nil
 }
 
-// removeStores removes the stores of this package that isObsolete selects. A
+// removeStores removes the stores of this package that isObsolete selects, except the retained ones. A
 // failure only wastes space until the next Open, so it is logged and not returned.
 func (d *storeDirectory) removeStores(isObsolete func(name string) bool) {
 	names, err := d.volume.List()
 	for _, name := range names {
-		if parseGeneration(name) != 0 && isObsolete(name) {
+		if parseGeneration(name) != 0 && isObsolete(name) && !slices.Contains(names, retainPrefix+name) {
 			err = errors.Join(err, d.volume.Remove(name))
 		}
 	}

@@ -39,6 +39,7 @@ func (d *Disk) WriteTransfer(writer io.Writer, request *wire.TransferRequest) er
 	header := &wire.TransferHeader{FormatVersion: uint32(summary.GetClusterFormat())}
 	imageSize := minImageSize + imageSizePerGrant*uint64(current.machine.GetGrantCount())
 	base, sendsEntries := d.findTransferBase(request, summary, min(imageSize, maxTransferLogSize))
+	sendsEntries = sendsEntries && (base.index > 0 || !d.isFullReplayDisabled.Load())
 	if sendsEntries {
 		header.Base, header.EntryCount = base.toProto(), summary.Index-base.index
 	}
@@ -56,6 +57,10 @@ func (d *Disk) WriteTransfer(writer io.Writer, request *wire.TransferRequest) er
 	}
 	return frame.Write(writer, encodeMessage(&wire.TransferTrailer{SourceTerm: d.GetMetadata().Term}))
 }
+
+// DisableFullReplay makes WriteTransfer send an empty disk an image even if the whole log is smaller.
+// Once replicas have derived different outcomes from that log, a replay need not reproduce this disk's state.
+func (d *Disk) DisableFullReplay() { d.isFullReplayDisabled.Store(true) }
 
 // verifyImage returns kv.ErrCorrupt unless image is an intact state that includes minIndex.
 func verifyImage(image kv.Reader, minIndex uint64) error {

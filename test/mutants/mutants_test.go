@@ -68,6 +68,7 @@ var mutants = slices.Concat(
 	upgradeMutants,
 	nodeChangeMutants,
 	sixVoterMutants,
+	divergenceMutants,
 	consensusMutants,
 	regressionMutants,
 	availabilityMutants,

@@ -1,7 +1,7 @@
 // Package divergence finds a replica that has derived other outcomes from the same log, because its store or its check index is damaged.
 //
-// A replica counts as damaged only if a majority of the voters agree with each other. That majority is
-// never affected, so not even a bug that makes every replica differ can stop the cluster.
+// A replica counts as damaged only if a quorum of the voters agree with each other, so no bug can make every replica give up its disk.
+// Without such a quorum the voters are split. Any of them may then be wrong, so they refuse all calls (split.go).
 package divergence
 
 import (
@@ -26,6 +26,7 @@ type Detector struct {
 	// RaftID is that of the member.
 	RaftID      uint64
 	hasDiverged bool
+	comparisons
 	// Each element has the reports for one index, by the remainder of that index.
 	window [windowSize][]report
 }
@@ -44,6 +45,11 @@ func (d *Detector) ObserveDigest(raftID uint64, digest Digest, quorum membership
 	d.window[digest.Index%windowSize] = reports
 	if position := slices.IndexFunc(reports, func(r report) bool { return r.raftID == d.RaftID }); position >= 0 {
 		local := reports[position]
+		for _, other := range reports {
+			if raftID == d.RaftID || other == added {
+				d.compareReport(local.Digest, other)
+			}
+		}
 		d.hasDiverged = slices.ContainsFunc(reports, func(other report) bool {
 			// Another log is a fork, in which no majority is known to be right.
 			return other.LogHash == local.LogHash && other.OutcomeHash != local.OutcomeHash && hasMajority(reports, other.Digest, quorum)
@@ -51,6 +57,9 @@ func (d *Detector) ObserveDigest(raftID uint64, digest Digest, quorum membership
 	}
 	return d.hasDiverged
 }
+
+// MayHaveDiverged reports whether the member has diverged or is split, and so must neither answer nor confirm another replica.
+func (d *Detector) MayHaveDiverged() bool { return d.hasDiverged || d.IsSplit() }
 
 func hasMajority(reports []report, digest Digest, quorum membership.Quorum) bool {
 	votes := membership.Values{}

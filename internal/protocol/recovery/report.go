@@ -42,6 +42,10 @@ const WaitingForQuorum = "a majority of voters to confirm that this replica is c
 // FreeSpaceAction is the OperatorAction of a replica whose disk has no space for an image.
 const FreeSpaceAction = "Free space or grow the file system: the replica keeps its old data until the transfer is installed."
 
+// DivergenceAction is the OperatorAction of a replica whose outcomes differ from those of a voter, while no quorum agrees with either.
+const DivergenceAction = "Start any stopped voters. If that does not help, keep the nodes of one side, empty the disks of the others, " +
+	"and repeat the recent revocations and deny rules."
+
 // GetCandidatePurpose names the protocol that the candidate ID was drawn for.
 func (m *Machine) GetCandidatePurpose() string {
 	if m.candidate.isInColdStart() {

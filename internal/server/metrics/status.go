@@ -40,6 +40,8 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 	sendGauge("lease_remaining_seconds", "How long checks remain local without a renewal.", status.GetLeaseRemaining().AsDuration().Seconds())
 	sendGauge("grants_suspended", "1 while grants are suspended after a recovery with data loss.", convertBool(status.GetGrantsSuspended()))
 	sendGauge("host_clock_stopped", "1 while the host's monotonic clock stands still.", convertBool(status.GetHostClockStopped()))
+	sendGauge("outcome_mismatches", "Nodes that have derived other results from the same log.", float64(countOutcomeMismatches(status)))
+	sendGauge("retained_stores", "Stores that the replica has kept after a divergence.", float64(len(status.GetRetainedStores())))
 	sendGauge("disk_size_bytes", "The size of the data directory's file system.", float64(status.GetDiskSizeBytes()))
 	sendGauge("disk_available_bytes", "The space that the replica can still use on that file system.", float64(status.GetDiskAvailableBytes()))
 	for certificate, expiry := range map[string]int64{
@@ -128,6 +130,15 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 			labels,
 		)
 	}
+}
+
+func countOutcomeMismatches(status *pb.GetStatusResponse) (count int) {
+	for _, node := range status.GetNodes() {
+		if node.GetOutcomeMismatchIndex() != 0 {
+			count++
+		}
+	}
+	return count
 }
 
 func convertBool(value bool) float64 {
