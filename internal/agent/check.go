@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/client"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
@@ -153,6 +154,10 @@ func newQuery(check *protocol.Check) client.Query {
 
 func storeResult(check *protocol.Check, decision *client.Decision, err error) {
 	result := model.Decision{Reason: decision.Reason}
+	if pb.Reason_name[int32(result.Reason)] == "" {
+		// A later version has added this kind of denial. The metrics and the JSON responses know only this version's names.
+		result.Reason = pb.Reason_NO_GRANT
+	}
 	if err == nil && decision.GrantID != "" {
 		result.ExpiresAt = model.NewTime(decision.ExpiresAt)
 		result.GrantID, err = model.ParseID(decision.GrantID)

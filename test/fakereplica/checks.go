@@ -2,6 +2,7 @@ package fakereplica
 
 import (
 	"context"
+	"math"
 	"sync"
 	"time"
 
@@ -9,6 +10,9 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 )
+
+// UnknownReasonResource is denied with a reason that only a later version would know.
+const UnknownReasonResource = "unknown-reason"
 
 // checkService answers the forwarded checks.
 type checkService struct {
@@ -22,6 +26,8 @@ func (s *checkService) decideCheck(request *pb.CheckRequest) *pb.CheckResponse {
 	}
 	switch request.GetResource() {
 	case AllowedResource:
+	case UnknownReasonResource:
+		response = &pb.CheckResponse{Reason: math.MaxInt8, Index: ForwardedIndex}
 	case SlowResource:
 		time.Sleep(time.Until(s.getExpiry()))
 	case UnansweredResource:

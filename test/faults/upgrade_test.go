@@ -36,12 +36,13 @@ type release struct {
 	format     migration.Format
 }
 
-// runFromPreviousReleases runs test once for each of -previous-executables, on a cluster that starts with that release.
-func runFromPreviousReleases(t *testing.T, options devcluster.Options, test func(s *scenario, previous release)) {
+func (r release) getName() string { return fmt.Sprint("format-", r.format) }
+
+// listPreviousReleases returns those of -previous-executables, and skips the test if there are none.
+func listPreviousReleases(t *testing.T) (releases []release) {
 	if *previousExecutables == "" {
 		t.Skip("-previous-executables is not set")
 	}
-	t.Parallel()
 	for executable := range strings.SplitSeq(*previousExecutables, ",") {
 		output, err := exec.CommandContext(t.Context(), executable, "version", "--json").Output()
 		harness.RequireNoError(t, err)
@@ -49,10 +50,19 @@ func runFromPreviousReleases(t *testing.T, options devcluster.Options, test func
 			Format migration.Format `json:"disk_format"`
 		}
 		harness.RequireNoError(t, json.Unmarshal(output, &version))
-		t.Run(fmt.Sprint("format-", version.Format), func(t *testing.T) {
+		releases = append(releases, release{executable: executable, format: version.Format})
+	}
+	return releases
+}
+
+// runFromPreviousReleases runs test once for each previous release, on a cluster that starts with that release.
+func runFromPreviousReleases(t *testing.T, options devcluster.Options, test func(s *scenario, previous release)) {
+	t.Parallel()
+	for _, previous := range listPreviousReleases(t) {
+		t.Run(previous.getName(), func(t *testing.T) {
 			scenarioOptions := scenarioOptions{cluster: options}
-			scenarioOptions.cluster.Executable = executable
-			runScenario(t, scenarioOptions, func(s *scenario) { test(s, release{executable: executable, format: version.Format}) })
+			scenarioOptions.cluster.Executable = previous.executable
+			runScenario(t, scenarioOptions, func(s *scenario) { test(s, previous) })
 		})
 	}
 }
