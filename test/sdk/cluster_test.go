@@ -180,6 +180,12 @@ func (f *fixture) testMiddleware(t *testing.T) {
 	_, err := f.admin.Revoke(t.Context(), &pb.RevokeRequest{GrantId: grantID})
 	harness.RequireNoError(t, err)
 	requireStatus("été", header, http.StatusForbidden)
+	handshake := http.Header{
+		"Connection": {"Upgrade"}, "Upgrade": {"websocket"}, "Sec-Websocket-Version": {"13"}, "Sec-Websocket-Key": {"AAAAAAAAAAAAAAAAAAAAAA=="},
+	}
+	requireStatus("live", handshake, http.StatusUnauthorized)
+	handshake.Set("X-Subject", t.Name())
+	requireStatus("live", handshake, http.StatusForbidden)
 
 	// The restart breaks the pooled connection.
 	grantAccess()

@@ -33,7 +33,8 @@ type language struct {
 	serviceCommand, benchmarkCommand []string
 }
 
-const javaClassPath = ".:grantd.jar:/usr/share/java/gson.jar:/usr/share/java/tomcat10-embed-core.jar"
+const javaClassPath = ".:grantd.jar:/usr/share/java/gson.jar:/usr/share/java/tomcat10-embed-core.jar:" +
+	"/usr/share/java/tomcat10-embed-websocket.jar:/usr/share/java/jakarta-annotation-api.jar"
 
 var languages = []language{
 	{
@@ -111,10 +112,13 @@ func (s service) sendRequest(t *testing.T, method, path string, header http.Head
 	t.Helper()
 	request, err := http.NewRequestWithContext(harness.NewContext(t), method, s.baseURL+path, bytes.NewReader(body))
 	harness.RequireNoError(t, err)
-	request.Header, request.Close = header, true
+	request.Header, request.Close = header, header.Get("Upgrade") == ""
 	response, err := http.DefaultClient.Do(request)
 	harness.RequireNoError(t, err)
 	defer response.Body.Close()
+	if response.StatusCode == http.StatusSwitchingProtocols {
+		return response.StatusCode, nil
+	}
 	content, err = io.ReadAll(response.Body)
 	harness.RequireNoError(t, err)
 	return response.StatusCode, content

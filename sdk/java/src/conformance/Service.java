@@ -15,16 +15,19 @@ import jakarta.servlet.ServletException;
 import jakarta.servlet.http.HttpServlet;
 import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletResponse;
+import jakarta.websocket.server.ServerEndpoint;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.catalina.Context;
 import org.apache.catalina.LifecycleException;
 import org.apache.catalina.startup.Tomcat;
+import org.apache.tomcat.websocket.server.WsSci;
 
 /** The service that test/sdk drives. Usage: Service PORT ADDRESS */
 public final class Service extends HttpServlet {
@@ -33,25 +36,32 @@ public final class Service extends HttpServlet {
       .registerTypeAdapter(Duration.class, (JsonDeserializer<Duration>) (json, type, context) -> Duration.parse("PT" + json.getAsString()))
       .create();
 
+  /** A WebSocket that accepts every handshake that reaches it. */
+  @ServerEndpoint("/reports/live")
+  public static final class LiveReport {
+  }
+
   public static void main(String[] arguments) throws LifecycleException {
     Tomcat tomcat = new Tomcat();
     tomcat.setPort(Integer.parseInt(arguments[0]));
     tomcat.getConnector().setProperty("address", "127.0.0.1");
     Context root = tomcat.addContext("", null);
     root.setIgnoreAnnotations(true);
-    root.addServletContainerInitializer((classes, context) -> addRoutes(context, new Client(arguments[1])), null);
+    // A standalone Tomcat also adds its filter for WebSockets before the application's filters.
+    root.addServletContainerInitializer(new WsSci(), Set.of(LiveReport.class));
+    root.addServletContainerInitializer((classes, context) -> new Service().addRoutes(context, new Client(arguments[1])), null);
     tomcat.start();
     tomcat.getServer().await();
   }
 
-  private static void addRoutes(ServletContext context, Client client) {
+  private void addRoutes(ServletContext context, Client client) {
     context.setRequestCharacterEncoding("UTF-8");
     context.setResponseCharacterEncoding("UTF-8");
-    context.addServlet("service", new Service()).addMapping("/");
-    context.addFilter("grantd", new GrantdFilter(client, Service::getCheck)).addMappingForUrlPatterns(null, false, "/reports/*");
+    context.addServlet("service", this).addMapping("/");
+    context.addFilter("grantd", new GrantdFilter(client, this::getCheck)).addMappingForUrlPatterns(null, false, "/reports/*");
   }
 
-  private static CheckRequest getCheck(HttpServletRequest request) {
+  private CheckRequest getCheck(HttpServletRequest request) {
     String subject = request.getHeader("X-Subject");
     String resource = request.getServletPath().substring(1);
     return subject == null ? null : new CheckRequest().setSubject(subject).setAction("read").setResource(resource);
