@@ -95,6 +95,7 @@ func TestPostgreSQLGrantOpensOneDatabase(t *testing.T) {
 	f, h, grant := startElevatedHost(t, "connect", "db/orders")
 	for settings, refusal := range map[string]string{
 		"dbname=payroll":                      "PAM authentication failed",
+		"dbname=orders replication=database":  "PAM authentication failed",
 		"dbname=payroll replication=database": "PAM authentication failed",
 		"dbname=postgres":                     "pg_hba.conf rejects",
 		"dbname=orders replication=true":      "pg_hba.conf rejects",
