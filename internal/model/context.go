@@ -62,11 +62,45 @@ func NewContext(fields *structpb.Struct) (Context, *apierror.Error) {
 	}
 	result, isValid := AliasContext(encoded)
 	if !isValid {
-		return Context{}, apierror.NewForField(apierror.LimitExceeded, contextField,
-			"must be JSON with at most %d levels, at most %d elements in each object or list, and numbers of a magnitude up to %d; "+
-				"send a larger number as a string", MaxContextDepth, MaxContextElements, int64(MaxContextNumber))
+		return Context{}, newContextShapeError()
 	}
 	return result, nil
+}
+
+func newContextShapeError() *apierror.Error {
+	return apierror.NewForField(apierror.LimitExceeded, contextField,
+		"must be JSON with at most %d levels, at most %d elements in each object or list, and numbers of a magnitude up to %d; "+
+			"send a larger number as a string", MaxContextDepth, MaxContextElements, int64(MaxContextNumber))
+}
+
+// validateJSONShape refuses the levels and values that no context can have, before they cost stack and memory.
+// It leaves syntax errors to the decoder.
+func validateJSONShape(text []byte) *apierror.Error {
+	// A value has at least minValueBytes as protobuf, and one of JSON's delimiters precedes it.
+	const minValueBytes = 4
+	depth, delimiterCount, isInString := 0, 0, false
+	for offset := 0; offset < len(text); offset++ {
+		switch character := text[offset]; {
+		case character == '\\':
+			offset++
+		case character == '"':
+			isInString = !isInString
+		case isInString:
+		case character == '{' || character == '[':
+			if depth, delimiterCount = depth+1, delimiterCount+1; depth > MaxContextDepth {
+				return newContextShapeError()
+			}
+		case character == '}' || character == ']':
+			depth--
+		case character == ',':
+			delimiterCount++
+		}
+	}
+	// An empty object or list has a delimiter without a value, so there can be two for each value.
+	if delimiterCount > 2*MaxContextBytes/minValueBytes+1 {
+		return apierror.NewForField(apierror.LimitExceeded, contextField, "has more values than fit into the limit of %d bytes", MaxContextBytes)
+	}
+	return nil
 }
 
 // ParseContext is NewContext for a JSON object. Empty text and null are the empty object.
@@ -78,6 +112,9 @@ func ParseContext(text []byte) (Context, *apierror.Error) {
 	}
 	if len(text) > maxJSONBytes {
 		return Context{}, ValidateContextSize(contextField, len(text))
+	}
+	if failure := validateJSONShape(text); failure != nil {
+		return Context{}, failure
 	}
 	fields := &structpb.Struct{}
 	if fields.UnmarshalJSON(text) != nil {

@@ -31,7 +31,11 @@ import (
 	"polaris.example/grantd/internal/server/httpapi"
 )
 
-const byteOrderMark = "\xef\xbb\xbf"
+const (
+	byteOrderMark = "\xef\xbb\xbf"
+	// decodedValueBytes is the memory of an element of a list in an adapter's request, which can be an empty object.
+	decodedValueBytes = 128
+)
 
 // DecideChecks decides validated checks for the caller in ctx. After nil, each has a Decision.
 func DecideChecks(ctx context.Context, api *server.Server, checks []protocol.Check) *apierror.Error {
@@ -85,6 +89,9 @@ func DecodeBody(request *http.Request, value any) error {
 		return readError
 	}
 	admitted := admission.FindRequest(request.Context())
+	if err := admitted.ReserveDerivedMemory(request.Context(), bytes.Count(body, []byte(","))*decodedValueBytes); err != nil {
+		return err
+	}
 	if err := admitted.StartStepForBytes(request.Context(), codec.JSONCostFactor*len(body)); err != nil {
 		return err
 	}

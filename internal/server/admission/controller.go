@@ -56,6 +56,7 @@ type account struct {
 	subject        string
 	referenceCount int
 	memory         [classCount]memoryUsage
+	derivedMemory  [classCount]memoryUsage
 	short          [classCount]flow
 	long           longUsage
 }
@@ -94,9 +95,9 @@ type Request struct {
 	account    *account
 	class      Class
 	// sequence orders the requests by their arrival.
-	sequence   uint64
-	memory     memoryUsage
-	hasBacklog bool
+	sequence              uint64
+	memory, derivedMemory memoryUsage
+	hasBacklog            bool
 
 	step      stepKind
 	stepStart time.Duration
@@ -143,7 +144,7 @@ func (r *Request) Finish() {
 	}
 	r.EndStep()
 	c.mutex.Lock()
-	c.memory.releaseUsage(&r.account.memory[r.class], r.memory)
+	r.releaseUsage()
 	c.releaseAccount(r.account)
 	c.mutex.Unlock()
 	*r = Request{}

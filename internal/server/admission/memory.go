@@ -15,6 +15,8 @@ const (
 	MaxSmallBytes = 64 << 10
 	// requestBytes is the charge for a request's goroutine and bookkeeping.
 	requestBytes = 4 << 10
+	// Decoding to more than maxShortDerivedBytes takes too long for a short step, however small the message is.
+	maxShortDerivedBytes = 1 << 20
 
 	// A caller may hold in each class the free memory divided by shareDivisor. Alone it
 	// gets a quarter, and n callers leave 3/(n+3) free for those that hold little.
@@ -41,11 +43,15 @@ type memoryUsage struct {
 	byteCount int
 	// largeCount counts the reservations beyond MaxSmallBytes.
 	largeCount int
+	// excessBytes is the part of byteCount that was added beyond the caller's share.
+	excessBytes int
 }
 
 type memoryPool struct {
 	capacity, freeBytes int
-	err                 *apierror.Error
+	// excessBytes is the sum for all callers. It delays large reservations, and does not lower the others' shares.
+	excessBytes int
+	err         *apierror.Error
 	// waiters is in arrival order.
 	waiters []*memoryWaiter
 	// missingBytes is the least that must be released before any waiter fits.
@@ -79,13 +85,20 @@ func (r *Request) AddMemory(byteCount int) *apierror.Error {
 }
 
 func (r *Request) addMemory(byteCount int) *apierror.Error {
-	pool, usage := &r.controller.memory, &r.account.memory[r.class]
-	r.memory.byteCount += byteCount
-	usage.byteCount += byteCount
-	if pool.freeBytes -= byteCount; usage.byteCount > pool.freeBytes/shareDivisor {
-		return pool.err
+	return r.controller.memory.addUsage(&r.memory, &r.account.memory[r.class], byteCount)
+}
+
+// addUsage adds byteCount to the usage of a request and to that of its caller.
+func (p *memoryPool) addUsage(request, caller *memoryUsage, byteCount int) *apierror.Error {
+	request.byteCount += byteCount
+	caller.byteCount += byteCount
+	if p.freeBytes -= byteCount; caller.byteCount <= (p.freeBytes+p.excessBytes-caller.excessBytes)/shareDivisor {
+		return nil
 	}
-	return nil
+	request.excessBytes += byteCount
+	caller.excessBytes += byteCount
+	p.excessBytes += byteCount
+	return p.err
 }
 
 // ReserveMemory charges r for a message of byteCount bytes that is still to be received.
@@ -94,11 +107,40 @@ func (r *Request) ReserveMemory(ctx context.Context, byteCount int, canWait bool
 	if byteCount <= requestBytes/4 {
 		return nil // requestBytes covers it.
 	}
-	if err := r.AddMemory(min(byteCount, MaxSmallBytes)); err != nil || byteCount <= MaxSmallBytes {
+	return r.reserveUsage(ctx, &r.memory, &r.account.memory[r.class], byteCount, canWait)
+}
+
+// ReserveDerivedMemory charges r for byteCount bytes that its message is about to expand to, such as its decoded form.
+// A caller has a separate share for these, or its requests would each hold a message and wait for the others to release theirs.
+// It suspends a step of r while it waits.
+func (r *Request) ReserveDerivedMemory(ctx context.Context, byteCount int) *apierror.Error {
+	if byteCount <= requestBytes {
+		return nil
+	}
+	suspended := noStep
+	if byteCount > MaxSmallBytes {
+		suspended = r.step
+		r.EndStep()
+	}
+	switch err := r.reserveUsage(ctx, &r.derivedMemory, &r.account.derivedMemory[r.class], byteCount, true); {
+	case err != nil || suspended == noStep:
+		return err
+	case suspended == shortStep && byteCount <= maxShortDerivedBytes:
+		return r.StartStep(ctx)
+	default:
+		return r.StartLongStep(ctx)
+	}
+}
+
+func (r *Request) reserveUsage(ctx context.Context, request, caller *memoryUsage, byteCount int, canWait bool) *apierror.Error {
+	c := r.controller
+	c.mutex.Lock()
+	err := c.memory.addUsage(request, caller, min(byteCount, MaxSmallBytes))
+	c.mutex.Unlock()
+	if err != nil || byteCount <= MaxSmallBytes {
 		return err
 	}
-	c := r.controller
-	w := &memoryWaiter{newWaiter(0, r.sequence), &r.account.memory[r.class], byteCount - MaxSmallBytes}
+	w := &memoryWaiter{newWaiter(0, r.sequence), caller, byteCount - MaxSmallBytes}
 	timeout := memoryTimeout
 	if !canWait {
 		timeout = 0
@@ -108,32 +150,43 @@ func (r *Request) ReserveMemory(ctx context.Context, byteCount int, canWait bool
 	c.mutex.Lock()
 	c.memory.waiters = append(c.memory.waiters, w)
 	c.memory.grantReservations()
-	err := c.waitForGrant(ctx, w.waiter, func() {
+	err = c.waitForGrant(ctx, w.waiter, func() {
 		c.memory.waiters = removeElement(c.memory.waiters, w)
 		c.memory.grantReservations()
 	})
 	if err == nil {
-		r.memory.byteCount += w.byteCount
-		r.memory.largeCount++
+		request.byteCount += w.byteCount
+		request.largeCount++
 	}
 	return err
 }
 
 // ReleaseMemory releases all that was added to r or reserved for it.
 func (r *Request) ReleaseMemory() {
-	if r.memory.byteCount == requestBytes {
+	if r.memory.byteCount == requestBytes && r.derivedMemory.byteCount == 0 {
 		return
 	}
 	r.controller.mutex.Lock()
 	defer r.controller.mutex.Unlock()
-	r.controller.memory.releaseUsage(&r.account.memory[r.class], memoryUsage{r.memory.byteCount - requestBytes, r.memory.largeCount})
-	r.memory = memoryUsage{byteCount: requestBytes}
+	r.memory.byteCount -= requestBytes
+	r.releaseUsage()
+	r.memory, r.derivedMemory = memoryUsage{byteCount: requestBytes}, memoryUsage{}
+}
+
+// releaseUsage needs the mutex.
+func (r *Request) releaseUsage() {
+	r.controller.memory.releaseUsage(&r.account.memory[r.class], r.memory)
+	if r.derivedMemory.byteCount > 0 {
+		r.controller.memory.releaseUsage(&r.account.derivedMemory[r.class], r.derivedMemory)
+	}
 }
 
 func (p *memoryPool) releaseUsage(usage *memoryUsage, released memoryUsage) {
 	p.freeBytes += released.byteCount
 	usage.byteCount -= released.byteCount
 	usage.largeCount -= released.largeCount
+	usage.excessBytes -= released.excessBytes
+	p.excessBytes -= released.excessBytes
 	if p.missingBytes -= released.byteCount; len(p.waiters) > 0 && (released.largeCount > 0 || p.missingBytes <= 0) {
 		p.grantReservations()
 	}

@@ -38,6 +38,8 @@ const (
 // The check decoders append to checks. The strings of the appended queries may
 // point into data, so data must not change while they are in use.
 type Format interface {
+	// WithReserver returns the same format, whose decoders call reserver before they allocate a generated message.
+	WithReserver(reserver MemoryReserver) Format
 	// Decode fills the empty message from data.
 	Decode(data []byte, message proto.Message) *apierror.Error
 	// Append appends the encoding of message to buffer.

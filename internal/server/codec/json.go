@@ -11,8 +11,10 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/reflect/protoregistry"
 	"google.golang.org/protobuf/types/dynamicpb"
 
+	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/state/audit"
@@ -30,15 +32,15 @@ const (
 )
 
 // JSON is the protobuf JSON mapping with snake_case names and explicit default values.
-type JSON struct{}
+type JSON struct{ reserver MemoryReserver }
 
 // Decode implements Format. An empty body is an empty message.
-func (JSON) Decode(data []byte, message proto.Message) *apierror.Error {
+func (j JSON) Decode(data []byte, message proto.Message) *apierror.Error {
 	data = bytes.TrimPrefix(data, []byte(byteOrderMark))
 	if len(bytes.TrimSpace(data)) == 0 {
 		return nil
 	}
-	if err := validateJSONSize(data); err != nil {
+	if err := validateJSONSize(data, message, j.reserver); err != nil {
 		return err
 	}
 	if err := protojson.Unmarshal(data, message); err != nil {
@@ -60,11 +62,15 @@ func (JSON) Append(buffer []byte, message proto.Message) ([]byte, error) {
 }
 
 // validateJSONSize enforces the limits on items and nesting in one pass without
-// allocation. It leaves syntax errors to the decoder.
-func validateJSONSize(data []byte) *apierror.Error {
+// allocation, and then reserves the decoded size. It leaves syntax errors to the decoder.
+func validateJSONSize(data []byte, message proto.Message, reserver MemoryReserver) *apierror.Error {
+	objectBytes, valueBytes := decodedObjectBytes, decodedJSONValueBytes
+	if _, lacksContexts := message.(*pb.BatchWriteRequest); lacksContexts {
+		objectBytes, valueBytes = decodedMessageBytes, decodedItemBytes
+	}
 	var commaCounts [maxJSONDepth + 1]int
 	var topLevelField []byte
-	depth, valueCount := 0, 0
+	depth, valueCount, decodedBytes := 0, 0, 0
 	for offset := 0; offset < len(data); offset++ {
 		switch data[offset] {
 		case '"':
@@ -82,6 +88,12 @@ func validateJSONSize(data []byte) *apierror.Error {
 				return apierror.NewForField(apierror.LimitExceeded, bodyField, "exceeds the nesting limit of %d levels", maxJSONDepth)
 			}
 			commaCounts[depth] = 0
+			// No comma precedes the first element.
+			if decodedBytes += valueBytes; data[offset] == '{' {
+				decodedBytes += objectBytes
+			} else {
+				decodedBytes += decodedItemBytes
+			}
 		case '}', ']':
 			depth = max(depth-1, 0)
 		case ',':
@@ -91,9 +103,10 @@ func validateJSONSize(data []byte) *apierror.Error {
 			if valueCount++; valueCount > maxValueCount {
 				return newValueLimitError()
 			}
+			decodedBytes += valueBytes
 		}
 	}
-	return nil
+	return reserver.reserveDecodedBytes(decodedBytes)
 }
 
 // locateJSONError returns an error that names the field for which protojson
@@ -152,14 +165,22 @@ func locateJSONValueError(path string, value json.RawMessage, field protoreflect
 	if field.IsList() {
 		prefix, suffix = prefix+"[", "]}"
 	}
-	err := protojson.Unmarshal(slices.Concat([]byte(prefix), value, []byte(suffix)), dynamicpb.NewMessage(field.ContainingMessage()))
+	err := protojson.Unmarshal(slices.Concat([]byte(prefix), value, []byte(suffix)), newEmptyMessage(field.ContainingMessage()).Interface())
 	if err == nil {
 		return nil
 	}
 	if expected := describeJSONScalar(field); expected != "" {
 		return newJSONValueError(path, value, expected)
 	}
-	return prefixField(path, locateJSONError(value, dynamicpb.NewMessage(field.Message()), err))
+	return prefixField(path, locateJSONError(value, newEmptyMessage(field.Message()), err))
+}
+
+// newEmptyMessage prefers the generated type, because a dynamic message takes several times the reserved memory.
+func newEmptyMessage(descriptor protoreflect.MessageDescriptor) protoreflect.Message {
+	if generated, err := protoregistry.GlobalTypes.FindMessageByName(descriptor.FullName()); err == nil {
+		return generated.New()
+	}
+	return dynamicpb.NewMessage(descriptor)
 }
 
 // describeJSONScalar describes the values of field, or returns "" if they are objects.

@@ -42,8 +42,8 @@ const (
 )
 
 // DecodeCheck implements Format.
-func (Protobuf) DecodeCheck(data []byte, checks []protocol.Check) ([]protocol.Check, *apierror.Error) {
-	check := decodeProtobufCheck(data)
+func (p Protobuf) DecodeCheck(data []byte, checks []protocol.Check) ([]protocol.Check, *apierror.Error) {
+	check := p.decodeProtobufCheck(data)
 	return append(checks, check), check.Err
 }
 
@@ -56,10 +56,10 @@ func (p Protobuf) DecodeBatchCheck(data []byte, checks []protocol.Check) (BatchR
 			continue
 		}
 		item, length := protowire.ConsumeBytes(rest[1:])
-		if rest[0] != tagBatchItem || length < 0 || len(checks)-start == MaxBatchItems {
+		if rest[0] != tagBatchItem || length < 0 || len(item) > maxStreamCheckBytes || len(checks)-start == MaxBatchItems {
 			return decodeBatchCheckMessage(p, data, checks[:start])
 		}
-		checks = append(checks, decodeProtobufCheck(item))
+		checks = append(checks, Protobuf{}.decodeProtobufCheck(item))
 		if checks[len(checks)-1].Err != nil {
 			return decodeBatchCheckMessage(p, data, checks[:start])
 		}
@@ -69,7 +69,7 @@ func (p Protobuf) DecodeBatchCheck(data []byte, checks []protocol.Check) (BatchR
 }
 
 // decodeProtobufCheck returns the check in data, decided with an error if it is invalid.
-func decodeProtobufCheck(data []byte) protocol.Check {
+func (p Protobuf) decodeProtobufCheck(data []byte) protocol.Check {
 	var query model.Query
 	var consistency uint64
 	for rest := data; len(rest) > 0; {
@@ -87,7 +87,7 @@ func decodeProtobufCheck(data []byte) protocol.Check {
 			consistency, length = protowire.ConsumeVarint(rest[1:])
 		}
 		if length < 0 {
-			return decodeCheckMessage(Protobuf{}, data)
+			return decodeCheckMessage(p, data)
 		}
 		rest = rest[1+length:]
 	}

@@ -91,7 +91,7 @@ func DecodeStreamChecks(data []byte, checks []protocol.Check, maxCount int) ([]p
 
 func decodeStreamCheck(data []byte) protocol.Check {
 	if len(data) <= maxStreamCheckBytes {
-		return decodeProtobufCheck(data)
+		return Protobuf{}.decodeProtobufCheck(data)
 	}
 	// Without padding, one of the strings exceeds its own limit.
 	var query model.Query

@@ -1,6 +1,7 @@
 package grpcapi
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -142,6 +143,9 @@ func (r *messageReceiver) receiveRequest(ctx context.Context, request *admission
 	return data, apierror.From(err)
 }
 
+// RawMessage receives the encoding of a request, for an added service that decodes it by itself.
+type RawMessage []byte
+
 // decodeMessage is RecvMsg for an added service. The admission.Request in ctx is charged for the latest message.
 func decodeMessage(ctx context.Context, message any) error {
 	return decodeLimitedMessage(ctx, message, rpc.MaxBatchRequestBytes)
@@ -155,11 +159,12 @@ func decodeLimitedMessage(ctx context.Context, message any, maxBytes int) error 
 	if err != nil {
 		return err
 	}
-	if err := request.StartStepForBytes(ctx, len(data)); err != nil {
+	if raw, isRaw := message.(*RawMessage); isRaw {
+		*raw = bytes.Clone(data)
+	} else if err := rpc.DecodeCharged(ctx, request, codec.Protobuf{}, data, message.(proto.Message)); err != nil {
 		return err
 	}
-	defer request.EndStep()
-	return codec.UnmarshalProtobuf(data, message.(proto.Message))
+	return nil
 }
 
 // decodeAnonymousMessage is decodeMessage for a service that needs no credential. It reserves no memory, so that
@@ -175,5 +180,8 @@ func decodeAnonymousMessage(ctx context.Context, message any) error {
 	if err != nil {
 		return err
 	}
-	return codec.UnmarshalProtobuf(data, message.(proto.Message))
+	if err := (codec.Protobuf{}).Decode(data, message.(proto.Message)); err != nil {
+		return err
+	}
+	return nil
 }

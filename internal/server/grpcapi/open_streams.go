@@ -66,6 +66,7 @@ type openStream struct {
 	// transferDeadline, unless 0, is when the client must have sent the request or read the response, by eventloop.ReadClock.
 	transferDeadline time.Duration
 	isLastTransfer   bool
+	output           outputCharges
 }
 
 type openStreamKey struct{}
@@ -168,7 +169,7 @@ func (o *openStreams) watchTransfers(closeConnection func()) {
 	defer o.mutex.Unlock()
 	now := eventloop.ReadClock()
 	for _, s := range o.streams {
-		if s.transferDeadline != 0 && s.transferDeadline < now {
+		if s.transferDeadline != 0 && s.transferDeadline < now || s.output.isOverdue(now) {
 			go closeConnection()
 			return
 		}
@@ -226,6 +227,7 @@ func (o *openStreams) closeStream(streamID uint32) {
 		s.isClosed = true
 		s.updateUnchargedBytes()
 		s.request.Finish()
+		s.output.finishCharges(math.MaxInt)
 	}
 }
 
@@ -295,6 +297,8 @@ func (o *openStreams) finishWrite(data []byte) {
 	o.output.scanFrames(data, func(header http2.FrameHeader) {
 		if header.Type == http2.FrameRSTStream || header.Type == http2.FrameHeaders && header.Flags.Has(http2.FlagHeadersEndStream) {
 			o.closeStream(header.StreamID)
+		} else if s := o.streams[header.StreamID]; s != nil && header.Type == http2.FrameData {
+			s.output.observeSentBytes(int(header.Length))
 		}
 	})
 }

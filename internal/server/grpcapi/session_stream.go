@@ -29,6 +29,7 @@ type sessionTransport struct {
 }
 
 // Recv has an admission.Request of its own, because it runs beside the call's handler and can outlast it.
+// That stays charged for the decoded request, and so for the updates that answer it, until its confirmation is sent.
 func (t sessionTransport) Recv() (*pb.SessionStreamRequest, error) {
 	charge, failure := t.admission.StartRequest(authn.GetCaller(t.ctx).GetSubject(), admission.Session)
 	defer charge.Finish()
@@ -39,6 +40,7 @@ func (t sessionTransport) Recv() (*pb.SessionStreamRequest, error) {
 	if err := decodeLimitedMessage(admission.WithRequest(t.ctx, &charge), request, model.MaxSessionRequestBytes); err != nil {
 		return nil, err
 	}
+	findOpenStream(t.ctx).countRequest(&charge, len(request.Registrations)+len(request.RemovedIds) > 0)
 	return request, nil
 }
 
@@ -46,6 +48,12 @@ func (t sessionTransport) Send(response *pb.SessionStreamResponse) error {
 	encoded, err := response.MarshalVT()
 	if err != nil {
 		return err
+	}
+	// A refusal would end sessions that are registered. The charge makes the caller's further streams and sessions fail instead.
+	request := admission.FindRequest(t.ctx)
+	request.ReleaseMemory()
+	if backlogBytes := findOpenStream(t.ctx).countResponse(len(encoded), response.Confirmation != nil); backlogBytes > 0 {
+		_ = request.AddMemory(min(backlogBytes, writeQuotaBytes))
 	}
 	return t.stream.SendMsg(mem.Buffer(mem.SliceBuffer(encoded)))
 }

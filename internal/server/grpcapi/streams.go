@@ -59,7 +59,7 @@ func (s *Server) serveWatch(_ any, stream grpc.ServerStream) error {
 		receiver, request := newMessageReceiver(ctx, rpc.MaxRequestBytes), &pb.WatchRequest{}
 		data, err := receiver.receiveRequest(ctx, admission.FindRequest(ctx))
 		if err == nil {
-			err = codec.Protobuf{}.Decode(data, request)
+			err = rpc.DecodeCharged(ctx, admission.FindRequest(ctx), codec.Protobuf{}, data, request)
 		}
 		if receiver.freeMessage(); err != nil {
 			return err

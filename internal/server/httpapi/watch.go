@@ -11,6 +11,7 @@ import (
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/server/admission"
 	"polaris.example/grantd/internal/server/codec"
+	"polaris.example/grantd/internal/server/rpc"
 	"polaris.example/grantd/internal/server/watch"
 )
 
@@ -40,7 +41,7 @@ func (s *Server) serveJSONWatch(writer http.ResponseWriter, httpRequest *http.Re
 		request := &pb.WatchRequest{}
 		body, failure := ReadBody(httpRequest.WithContext(ctx))
 		if failure == nil {
-			failure = codec.JSON{}.Decode(body, request)
+			failure = rpc.DecodeCharged(ctx, admission.FindRequest(ctx), codec.JSON{}, body, request)
 		}
 		if failure != nil {
 			return failure

@@ -3,6 +3,8 @@ package rpc
 import (
 	"context"
 
+	"google.golang.org/protobuf/proto"
+
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/protocol"
 	"polaris.example/grantd/internal/server/admission"
@@ -42,9 +44,29 @@ func (c *Call) Release() {
 }
 
 // startCodecStep starts a step for decoding or encoding byteCount bytes.
-func (c *Call) startCodecStep(ctx context.Context, byteCount int) *apierror.Error {
-	if _, isJSON := c.format.(codec.JSON); isJSON {
+func startCodecStep(ctx context.Context, request *admission.Request, format codec.Format, byteCount int) *apierror.Error {
+	if _, isJSON := format.(codec.JSON); isJSON {
 		byteCount *= codec.JSONCostFactor
 	}
-	return c.Admission.StartStepForBytes(ctx, byteCount)
+	return request.StartStepForBytes(ctx, byteCount)
+}
+
+// chargeFormat returns format with decoders that charge request for what they allocate.
+func chargeFormat(ctx context.Context, request *admission.Request, format codec.Format) codec.Format {
+	return format.WithReserver(func(byteCount int) *apierror.Error { return request.ReserveDerivedMemory(ctx, byteCount) })
+}
+
+// DecodeCharged fills message from data in a step of request, which it charges for the decoded form.
+func DecodeCharged(
+	ctx context.Context,
+	request *admission.Request,
+	format codec.Format,
+	data []byte,
+	message proto.Message,
+) *apierror.Error {
+	if err := startCodecStep(ctx, request, format, len(data)); err != nil {
+		return err
+	}
+	defer request.EndStep()
+	return chargeFormat(ctx, request, format).Decode(data, message)
 }

@@ -149,7 +149,11 @@ func getClass(methodName string) admission.Class {
 }
 
 func (a *API) handleCheck(ctx context.Context, c *Call) (err *apierror.Error) {
-	if c.batch.Checks, err = c.format.DecodeCheck(c.Request, c.batch.Checks); err != nil {
+	format := c.format
+	if len(c.Request) > maxUnscheduledCheckBytes {
+		format = chargeFormat(ctx, &c.Admission, c.format)
+	}
+	if c.batch.Checks, err = format.DecodeCheck(c.Request, c.batch.Checks); err != nil {
 		return err
 	}
 	if err := a.Checks.DecideChecks(ctx, &c.Admission, &c.batch, false); err != nil {
@@ -162,7 +166,7 @@ func (a *API) handleCheck(ctx context.Context, c *Call) (err *apierror.Error) {
 func (a *API) handleBatchCheck(ctx context.Context, c *Call) *apierror.Error {
 	// Growing by appending would allocate five times as much.
 	c.batch.Checks = slices.Grow(c.batch.Checks, min(len(c.Request)/minTypicalCheckBytes, codec.MaxBatchItems))
-	request, err := c.format.DecodeBatchCheck(c.Request, c.batch.Checks)
+	request, err := chargeFormat(ctx, &c.Admission, c.format).DecodeBatchCheck(c.Request, c.batch.Checks)
 	if c.batch.Checks = request.Checks; err != nil {
 		return err
 	}
@@ -186,7 +190,7 @@ func (a *API) newMessageHandler(generated grpc.MethodDesc) func(context.Context,
 	return func(ctx context.Context, c *Call) *apierror.Error {
 		decodeRequest := func(request any) error {
 			defer c.Admission.EndStep()
-			if err := c.format.Decode(c.Request, request.(proto.Message)); err != nil {
+			if err := chargeFormat(ctx, &c.Admission, c.format).Decode(c.Request, request.(proto.Message)); err != nil {
 				return err
 			}
 			return nil
@@ -203,10 +207,16 @@ func (a *API) newMessageHandler(generated grpc.MethodDesc) func(context.Context,
 		if isWrite {
 			ctx = context.WithoutCancel(ctx)
 		}
-		if err := c.startCodecStep(ctx, byteCount); err != nil {
+		if err := startCodecStep(ctx, &c.Admission, c.format, byteCount); err != nil {
 			return err
 		}
 		c.Response, err = c.format.Append(c.Response, response.(proto.Message))
+		// JSON is larger than the size that was charged.
+		if len(c.Response) > byteCount {
+			if refusal := c.Admission.AddMemory(len(c.Response) - byteCount); refusal != nil && !isWrite {
+				return refusal
+			}
+		}
 		return apierror.From(err)
 	}
 }
@@ -226,7 +236,7 @@ func (m *Method) Invoke(ctx context.Context, c *Call, receiveRequest func() *api
 	}
 	start := time.Now()
 	if m.Class != admission.Check || len(c.Request) > maxUnscheduledCheckBytes {
-		if err := c.startCodecStep(ctx, len(c.Request)); err != nil {
+		if err := startCodecStep(ctx, &c.Admission, c.format, len(c.Request)); err != nil {
 			return err
 		}
 	}

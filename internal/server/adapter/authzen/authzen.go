@@ -15,6 +15,7 @@ import (
 	"polaris.example/grantd/internal/protocol"
 	"polaris.example/grantd/internal/server"
 	"polaris.example/grantd/internal/server/adapter"
+	"polaris.example/grantd/internal/server/admission"
 	"polaris.example/grantd/internal/server/codec"
 	"polaris.example/grantd/internal/server/httpapi"
 )
@@ -23,6 +24,8 @@ const (
 	evaluationPath  = "/access/v1/evaluation"
 	evaluationsPath = "/access/v1/evaluations"
 	discoveryPath   = "/.well-known/authzen-configuration"
+	// itemBytes is the memory of one evaluation of a batch with its result, whose request can be an empty object.
+	itemBytes = 1 << 10
 )
 
 // isLastBySemantic holds, for each value of options.evaluations_semantic, whether a result ends the batch.
@@ -114,6 +117,9 @@ func (h handler) serveEvaluations(writer http.ResponseWriter, request *http.Requ
 			"has %d items; the limit is %d items", len(body.Evaluations), codec.MaxBatchItems)
 	case len(body.Evaluations) == 0:
 		return h.answerEvaluation(request.Context(), writer, body.evaluation)
+	}
+	if err := admission.FindRequest(request.Context()).ReserveDerivedMemory(request.Context(), len(body.Evaluations)*itemBytes); err != nil {
+		return err
 	}
 	results, err := h.decideBatch(request.Context(), &body)
 	if err != nil {

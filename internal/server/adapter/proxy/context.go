@@ -20,7 +20,7 @@ func mapContext(setting string, getValues func(header string) []string) (model.C
 		return model.Context{}, nil
 	}
 	fields := map[string]*structpb.Value{}
-	for position, pair := range strings.Split(setting, ",") {
+	for position, pair := range strings.SplitN(setting, ",", maxContextKeyCount+1) {
 		key, header, _ := strings.Cut(pair, ":")
 		key, header = strings.TrimSpace(key), strings.TrimSpace(header)
 		if key == "" || header == "" || len(key) > maxContextKeyBytes || position == maxContextKeyCount {

@@ -12,11 +12,11 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/types/known/emptypb"
 
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/protocol"
 	"polaris.example/grantd/internal/server"
+	"polaris.example/grantd/internal/server/admission"
 	"polaris.example/grantd/internal/server/grpcapi"
 )
 
@@ -33,25 +33,32 @@ var (
 
 // registerEnvoyService replaces the generated handler. gRPC itself fails a call whose
 // message it cannot decode, and a proxied client could cause that with text that is
-// not UTF-8. The message is therefore received as the unknown fields of an empty one.
+// not UTF-8. The message is therefore received as bytes.
 func registerEnvoyService(api *server.Server) {
 	service, description := &envoyService{api}, authpb.Authorization_ServiceDesc
 	description.HandlerType = (*grpcapi.ErrorEncoder)(nil)
 	description.Methods = []grpc.MethodDesc{{
 		MethodName: "Check",
 		Handler: func(_ any, ctx context.Context, receive func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
-			var message emptypb.Empty
+			var message grpcapi.RawMessage
 			if err := receive(&message); err != nil {
 				return nil, err
 			}
-			return service.answerCheck(ctx, message.ProtoReflect().GetUnknown())
+			if err := admission.FindRequest(ctx).StartStepForBytes(ctx, len(message)); err != nil {
+				return nil, err
+			}
+			return service.answerCheck(ctx, message)
 		},
 	}}
 	api.GRPC.RegisterService(&description, service)
 }
 
+// answerCheck ends the caller's step once it has decoded the request.
 func (s *envoyService) answerCheck(ctx context.Context, encodedRequest []byte) (*authpb.CheckResponse, error) {
 	request, parseError := parseUnambiguousRequest(encodedRequest)
+	if admitted := admission.FindRequest(ctx); admitted != nil {
+		admitted.EndStep()
+	}
 	if parseError != nil {
 		return newDenialResponse(
 			verdict{statusCode: http.StatusForbidden, reason: apierror.InvalidArgument},

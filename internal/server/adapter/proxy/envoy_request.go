@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"cmp"
+	"fmt"
 	"iter"
 	"strings"
 	"unicode/utf8"
@@ -26,21 +27,42 @@ const (
 	fieldKey, fieldValue                                 = 1, 2
 )
 
-const maxPlainDepth = 32
+const (
+	// maxMessageDepth bounds the stack of a decoder. It is also the default limit of the protobuf library that Envoy uses.
+	maxMessageDepth = 100
+	// maxMergedBytes limits a request that the library has to decode, which takes up to 100 times its size. Envoy sends none.
+	maxMergedBytes = 64 << 10
+	// maxTargetBytes and maxHeaderValueCount bound the lists into which a path and a header are split.
+	maxTargetBytes, maxHeaderValueCount = 1 << 20, 1024
+)
 
 var checkRequestDescriptor = (&authpb.CheckRequest{}).ProtoReflect().Descriptor()
 
-// parseCheckRequest accepts exactly what proto.Unmarshal accepts.
+// parseCheckRequest accepts what proto.Unmarshal accepts, within the limits above and without groups.
 func parseCheckRequest(data []byte) (proxiedRequest, error) {
-	if isPlainMessage(data, checkRequestDescriptor, maxPlainDepth) {
-		return parsePlainCheckRequest(data), nil
+	plain, err := toPlainMessage(data)
+	if err != nil {
+		return proxiedRequest{}, err
+	}
+	request := parsePlainCheckRequest(plain)
+	if targetBytes := max(len(request.target), len(request.rawTarget)); targetBytes > maxTargetBytes {
+		return proxiedRequest{}, fmt.Errorf("the path has %d bytes, and the limit is %d", targetBytes, maxTargetBytes)
+	}
+	return request, nil
+}
+
+func toPlainMessage(data []byte) (plainMessage, error) {
+	isPlain := true
+	if err := scanMessage(data, checkRequestDescriptor, maxMessageDepth, &isPlain); err != nil || isPlain {
+		return data, err
+	} else if len(data) > maxMergedBytes {
+		return nil, fmt.Errorf("the request has invalid UTF-8, or repeats a singular field and exceeds the limit of %d bytes", maxMergedBytes)
 	}
 	request := &authpb.CheckRequest{}
 	if err := proto.Unmarshal(data, request); err != nil {
-		return proxiedRequest{}, err
+		return nil, err
 	}
-	data, err := proto.Marshal(request)
-	return parsePlainCheckRequest(data), err
+	return proto.Marshal(request)
 }
 
 func parsePlainCheckRequest(message plainMessage) proxiedRequest {
@@ -68,47 +90,47 @@ func parsePlainCheckRequest(message plainMessage) proxiedRequest {
 // getHeaderValues reads both forms of the headers; encode_raw_headers selects the second.
 func getHeaderValues(request plainMessage, name string) []string {
 	if joined, found := request.findMapValue(fieldHeaders, name); found {
-		return strings.Split(joined, ",") // Envoy joins the values of a repeated header.
+		return strings.SplitN(joined, ",", maxHeaderValueCount) // Envoy joins the values of a repeated header.
 	}
 	return getRawHeaderValues(request, name)
 }
 
 func getRawHeaderValues(request plainMessage, name string) (values []string) {
 	for header := range request.getField(fieldHeaderMap).listFields(fieldRawHeaders) {
-		if string(header.getField(fieldKey)) == name {
+		if string(header.getField(fieldKey)) == name && len(values) < maxHeaderValueCount {
 			values = append(values, string(header.getField(fieldRawValue)))
 		}
 	}
 	return values
 }
 
-// isPlainMessage reports whether data is a plainMessage of the type descriptor, nested less than maxDepth deep. It may err toward false.
-func isPlainMessage(data []byte, descriptor protoreflect.MessageDescriptor, maxDepth int) bool {
+// scanMessage clears isPlain unless data is a plainMessage of the type descriptor, and may err toward that.
+// It refuses malformed fields, and what would make a decoder recurse beyond maxDepth levels.
+func scanMessage(data []byte, descriptor protoreflect.MessageDescriptor, maxDepth int, isPlain *bool) error {
 	fields := descriptor.Fields()
 	var seenSet uint64
 	for len(data) > 0 {
-		number, wireType, length := protowire.ConsumeField(data)
-		if length < 0 || !number.IsValid() || wireType == protowire.StartGroupType || maxDepth == 0 {
-			return false
+		if _, wireType, _ := protowire.ConsumeTag(data); wireType == protowire.StartGroupType || maxDepth == 0 {
+			return fmt.Errorf("the request has a protobuf group, or exceeds the nesting limit of %d messages", maxMessageDepth)
 		}
+		number, wireType, length := protowire.ConsumeField(data)
+		if length < 0 {
+			return protowire.ParseError(length)
+		}
+		*isPlain = *isPlain && number.IsValid()
 		if field := fields.ByNumber(number); field != nil && wireType == protowire.BytesType {
 			bit := uint64(1) << (field.Index() % 64)
-			isDuplicate := seenSet&bit != 0 && field.Cardinality() != protoreflect.Repeated
-			if isDuplicate || !isPlainValue(getFieldContent(data), field, maxDepth) {
-				return false
-			}
+			*isPlain = *isPlain && (seenSet&bit == 0 || field.Cardinality() == protoreflect.Repeated)
 			seenSet |= bit
+			if kind := field.Kind(); kind != protoreflect.MessageKind {
+				*isPlain = *isPlain && (kind == protoreflect.BytesKind || kind == protoreflect.StringKind && utf8.Valid(getFieldContent(data)))
+			} else if err := scanMessage(getFieldContent(data), field.Message(), maxDepth-1, isPlain); err != nil {
+				return err
+			}
 		}
 		data = data[length:]
 	}
-	return true
-}
-
-func isPlainValue(content []byte, field protoreflect.FieldDescriptor, maxDepth int) bool {
-	if kind := field.Kind(); kind != protoreflect.MessageKind {
-		return kind == protoreflect.BytesKind || kind == protoreflect.StringKind && utf8.Valid(content)
-	}
-	return isPlainMessage(content, field.Message(), maxDepth-1)
+	return nil
 }
 
 // getFieldContent returns the content of the length-delimited field with which data starts.

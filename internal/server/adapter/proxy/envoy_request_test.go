@@ -12,6 +12,7 @@ import (
 	corepb "github.com/envoyproxy/go-control-plane/envoy/config/core/v3"
 	authpb "github.com/envoyproxy/go-control-plane/envoy/service/auth/v3"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/structpb"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/base/testutil"
@@ -88,10 +89,41 @@ func FuzzParseCheckRequest(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		actual, actualError := parseCheckRequest(data)
 		expected, expectedError := readWithLibrary(data)
+		if actualError != nil && strings.Contains(actualError.Error(), "limit") {
+			return
+		}
 		if !reflect.DeepEqual(actual, expected) || (actualError == nil) != (expectedError == nil) {
 			t.Fatalf("parseCheckRequest = %+v, %v; expected %+v, %v", actual, actualError, expected, expectedError)
 		}
 	})
+}
+
+func TestNestedAndWideRequestsAreNotDecoded(t *testing.T) {
+	encodeMetadata := func(value string) []byte {
+		metadata := &structpb.Struct{}
+		testutil.RequireNoError(t, metadata.UnmarshalJSON([]byte(`{"a":`+value+"}")))
+		return encodeTestRequest(t, func(a *authpb.AttributeContext) {
+			a.MetadataContext = &corepb.Metadata{FilterMetadata: map[string]*structpb.Struct{"jwt": metadata}}
+		})
+	}
+	nestLists := func(depth int) string { return strings.Repeat("[", depth) + strings.Repeat("]", depth) }
+	wide := encodeMetadata("[" + strings.Repeat("null,", 20_000) + "null]")
+	for name, test := range map[string]struct {
+		data       []byte
+		isAccepted bool
+	}{
+		"40 nested lists":    {encodeMetadata(nestLists(40)), true},
+		"4,000 nested lists": {encodeMetadata(nestLists(4000)), false},
+		"a long list":        {wide, true},
+		"merged long lists":  {slices.Concat(wide, wide), false},
+		"nested groups":      {slices.Concat(bytes.Repeat([]byte{15<<3 | 3}, 5000), bytes.Repeat([]byte{15<<3 | 4}, 5000)), false},
+	} {
+		var err error
+		allocationCount := testing.AllocsPerRun(2, func() { _, err = parseCheckRequest(test.data) })
+		if (err == nil) != test.isAccepted || allocationCount > 30 {
+			t.Errorf("%s: got %v after %v allocations, expected isAccepted = %v after at most 30", name, err, allocationCount, test.isAccepted)
+		}
+	}
 }
 
 func BenchmarkEnvoyCodec(b *testing.B) {
