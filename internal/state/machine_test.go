@@ -1,10 +1,7 @@
 package state_test
 
 import (
-	"bytes"
 	"errors"
-	"fmt"
-	"math/rand/v2"
 	"sync"
 	"testing"
 	"time"
@@ -17,52 +14,8 @@ import (
 	"polaris.example/grantd/internal/state/queries"
 	"polaris.example/grantd/internal/state/statetest"
 	"polaris.example/grantd/internal/state/tables"
-	"polaris.example/grantd/internal/storage/memorykv"
 	"polaris.example/grantd/internal/wire"
 )
-
-func TestResultsDoNotDependOnBatchingReclamationOrRestarts(t *testing.T) {
-	for seed := range uint64(8) {
-		history := statetest.RecordRandomHistory(t, seed)
-		random, volume := rand.New(rand.NewPCG(seed, 1)), memorykv.NewVolume()
-		f := statetest.NewFixtureOnStore(t, statetest.OpenStore(t, volume))
-		testutil.RequireNoError(t, f.Store.Flush())
-		options := state.Options{ReclaimBudget: 1 << seed}
-		for f.ReopenMachine(options); ; {
-			remaining := history[f.Machine.GetSummary().Index+1-history[0].Index:]
-			if len(remaining) == 0 {
-				break
-			}
-			batch := remaining[:min(len(remaining), 1+random.IntN(1+int(seed)*2))]
-			var entries []state.Entry
-			var expected string
-			for _, recorded := range batch {
-				entries, expected = append(entries, recorded.Entry), expected+recorded.Results
-			}
-			applied, err := f.Machine.Apply(entries)
-			testutil.RequireNoError(t, err)
-			testutil.RequireEqual(t, fmt.Sprint("results of seed ", seed), statetest.DescribeResults(applied.Results), expected)
-			expected = batch[len(batch)-1].State
-			if expected != "" {
-				testutil.RequireEqual(t, fmt.Sprint("state of seed ", seed), f.DescribeStateAtFloor(), expected)
-			}
-
-			switch random.IntN(12) {
-			case 0:
-				volume = volume.Crash(random)
-			case 1:
-				var image bytes.Buffer
-				testutil.RequireNoError(t, f.Store.Export(&image, nil))
-				volume = memorykv.NewVolume()
-				testutil.RequireNoError(t, volume.Import("state", &image))
-			default:
-				continue
-			}
-			f.Store = statetest.OpenStore(t, volume)
-			f.ReopenMachine(options)
-		}
-	}
-}
 
 func TestReclamationDeletesEverythingInBoundedSlices(t *testing.T) {
 	const budget = 10

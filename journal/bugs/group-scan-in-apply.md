@@ -6,4 +6,4 @@
 - **Cause:** `isAnySubjectReferenced` scanned the groups in the store, which lacks the transaction's changes.
 - **Fix:** `ScanGroupsBeforeEntry` merges the changes of the transaction's earlier entries into the scan. It omits those of the current entry,
   so every replica gets the outcome that the released versions gave when they applied the entry alone.
-- **Test:** `TestAmbiguousReuseSeesTheGroupsOfEarlierEntriesInItsTransaction`.
+- **Tests:** `TestAmbiguousReuseSeesTheGroupsOfEarlierEntriesInItsTransaction`. `TestResultsDoNotDependOnBatchingReclamationOrRestarts` fails on any scan within an entry that is not listed as merging the transaction's changes.

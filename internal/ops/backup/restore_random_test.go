@@ -13,6 +13,7 @@ import (
 	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/state/audit"
 	"polaris.example/grantd/internal/state/keyspace"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/statetest"
 	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/storage"
@@ -115,8 +116,13 @@ func (v *testVoter) computeSettledDigest(ticks []*wire.LogEntry) string {
 // requireEqualState compares the result of input with the voter's state, which it then advances beyond its archives.
 func (v *testVoter) requireEqualState(input Input) {
 	v.Helper()
+	v.requireEqualStateAfterTicks(input, 20)
+}
+
+func (v *testVoter) requireEqualStateAfterTicks(input Input, tickCount int) {
+	v.Helper()
 	var ticks []*wire.LogEntry
-	for range 20 {
+	for range tickCount {
 		v.builder.Now = v.builder.Now.Add(tables.SweepPeriod)
 		ticks = append(ticks, v.builder.NewEntry(nil))
 	}
@@ -181,5 +187,28 @@ func TestRestoreReachesTheStateOfTheLostCluster(t *testing.T) {
 	}
 	if slices.Min(slices.Collect(maps.Values(successCounts))) < 8 || successCounts["rename USER"] < 100 {
 		t.Errorf("successful writes = %v, expected 8 of each kind and 100 renames of users", successCounts)
+	}
+}
+
+func TestReplayOfEveryKindOfWriteReachesTheStateOfTheCluster(t *testing.T) {
+	testutil.SkipInQuickSuite(t)
+	t.Parallel()
+	for seed, format := range []migration.Format{migration.Format4, migration.Format5, migration.LatestFormat} {
+		v, directory := newTestVoterOfFormat(t, uint64(seed), format), t.TempDir()
+		v.followOnce(directory)
+		v.builder.Machine = v.disk.GetMachine()
+		generator := statetest.NewEntryGenerator(v.builder)
+		for entryCount := range 300 {
+			entry := generator.DrawEntry(max(format, migration.Format5))
+			generator.ObserveResults(entry, v.commitEntry(entry).Results)
+			if entryCount%100 == 99 {
+				v.updateArchives()
+			}
+		}
+		// A tick reclaims at most one revocation of a subject.
+		v.requireEqualStateAfterTicks(Input{
+			BackupPath: filepath.Join(getGenerationPath(directory, 1), backupName),
+			Archives:   Archives{Directories: []string{v.settings.DataDirectory}},
+		}, 400)
 	}
 }

@@ -3,6 +3,8 @@ package statetest
 import (
 	"fmt"
 	"math/rand/v2"
+	"reflect"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -24,11 +26,15 @@ func GetExpectedReason(caller string, permitted []string) string {
 	return apierror.PermissionDenied
 }
 
+// addressPattern matches a formatted pointer, such as one to the scope of a role.
+var addressPattern = regexp.MustCompile(`0x[0-9a-f]+`)
+
 // DescribeState returns everything observable except the index, the floor and the outcomes.
 func (f *Fixture) DescribeState() string {
 	var description strings.Builder
 	summary := f.Machine.GetSummary()
-	fmt.Fprintln(&description, summary.Membership, summary.Trust, *summary.Access.Clone(), summary.AccessChangedIndex)
+	policy := addressPattern.ReplaceAllString(fmt.Sprint(*summary.Access.Clone()), "")
+	fmt.Fprintln(&description, summary.Membership, summary.Trust, policy, summary.AccessChangedIndex)
 	progress := summary.EncodeProgress()
 	fmt.Fprintln(&description, progress.SuspendedBeforeIndex, progress.SuspensionChangedIndex)
 	fmt.Fprintln(&description, progress.DataLossUnixNanos, progress.DataLossTimePending)
@@ -53,6 +59,7 @@ func (f *Fixture) DescribeState() string {
 type RecordedEntry struct {
 	state.Entry
 	Results, State string
+	OutcomeHash    uint64
 }
 
 func DescribeResults(results []state.Result) string {
@@ -137,17 +144,39 @@ func RecordRandomHistory(t *testing.T, seed uint64) []RecordedEntry {
 				requests = append(requests, request)
 			}
 		}
-		entry := state.Entry{Index: applied.Summary.Index, Term: applied.Summary.Term, Hash: applied.Summary.Hash, Data: data}
-		history = append(history, RecordedEntry{entry, DescribeResults(applied.Results), ""})
-		if len(history)%10 == 0 {
-			history[len(history)-1].State = f.DescribeStateAtFloor()
-		}
+		history = f.AppendRecordedEntry(history, data, applied)
 	}
 	return history
+}
+
+// AppendRecordedEntry takes the entry that the Machine has just applied. Every tenth element gets a description of the state.
+func (f *Fixture) AppendRecordedEntry(history []RecordedEntry, data *wire.LogEntry, applied state.Applied) []RecordedEntry {
+	recorded := RecordedEntry{
+		Entry:   state.Entry{Index: applied.Summary.Index, Term: applied.Summary.Term, Hash: applied.Summary.Hash, Data: data},
+		Results: DescribeResults(applied.Results), OutcomeHash: applied.Summary.GetOutcomeHash(),
+	}
+	if len(history)%10 == 9 {
+		recorded.State = f.DescribeStateAtFloor()
+	}
+	return append(history, recorded)
 }
 
 func (f *Fixture) DescribeStateAtFloor() string {
 	atFloor := *f
 	atFloor.Now = f.Machine.GetSummary().Floor
-	return fmt.Sprintln(f.Machine.GetSummary().EncodeProgress(), atFloor.DescribeState())
+	return fmt.Sprintln(f.Machine.GetSummary().EncodeProgress(), atFloor.DescribeState(), f.describeLists())
+}
+
+// describeLists returns an admin's first page of every list that takes only a caller and a request.
+func (f *Fixture) describeLists() string {
+	var description strings.Builder
+	reader, caller := reflect.ValueOf(f.NewReader()), reflect.ValueOf(NewCaller("admin"))
+	for index := range reader.NumMethod() {
+		method := reader.Method(index)
+		if strings.HasPrefix(reader.Type().Method(index).Name, "List") && method.Type().NumIn() == 2 && method.Type().In(0) == caller.Type() {
+			results := method.Call([]reflect.Value{caller, reflect.New(method.Type().In(1).Elem())})
+			fmt.Fprintln(&description, results[0], results[1])
+		}
+	}
+	return description.String()
 }

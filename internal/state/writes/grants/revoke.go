@@ -160,11 +160,6 @@ func (o revokeSubjectOperation) ExecuteWrite(e *execution.Context) *apierror.Err
 func RevokeSubject(e *execution.Context, subject string) {
 	e.Imports.BlockImports(subject)
 	e.Change.Kind, e.Change.Cascades = pb.Change_SUBJECT_REVOKED, true
-	// Only a reinstatement from before ExpansionsReservePositions can exceed the positions of its entry. It then
-	// revokes only subjects that stay suspended as former names, and their earlier suspension has ended all their grants.
-	if e.GetPosition() > model.MaxPosition {
-		return
-	}
 	revocation := e.NewRevocation()
 	if e.HasRule(migration.RevocationsIdentifyWrite) {
 		revocation.OperationId = e.OperationID[:]

@@ -35,15 +35,13 @@ func TestOffboardingOfManySpellingsDoesNotExceedThePositionsOfItsEntry(t *testin
 }
 
 // newLargestPersonFixture returns a suspended person with the most users, each of which is assigned to the most groups.
-// The last user has a former name, which a reinstatement suspends again after it has restored all memberships.
 func newLargestPersonFixture(t *testing.T, format migration.Format) *statetest.Fixture {
-	const userFormat = `put_directory_entry {entry {kind: USER entry_id: "u%d" name: %q target: %[2]q active: true revision: %d
+	const userFormat = `put_directory_entry {entry {kind: USER entry_id: "u%d" name: %q target: %[2]q active: true
 		external_id: "00u1234567890abcdefg"}}`
 	f := statetest.NewFixtureOfFormat(t, format)
 	f.RunWrite("admin", `add_role {subject: "scim" role: "provisioner"}`)
-	f.RunWrite("scim", userFormat, 0, "zoe@polaris.example", 0)
 	for user := range tables.MaxPersonSubjectCount {
-		f.RunWrite("scim", userFormat, user, fmt.Sprint("alice", user, "@polaris.example"), 1-min(user, 1))
+		f.RunWrite("scim", userFormat, user, fmt.Sprint("alice", user, "@polaris.example"))
 	}
 	f.RunWrite("admin", `suspend_subject {subject: "alice0@polaris.example"}`)
 	var writes []*pb.Write
@@ -77,7 +75,6 @@ func TestReinstatementOfTheLargestPersonDoesNotExceedThePositionsOfItsEntry(t *t
 		if count := countMemberships(f); count >= assignmentCount || count < assignmentCount-2*tables.MaxPersonSubjectCount {
 			t.Fatalf("restored %d memberships, expected slightly fewer than %d", count, assignmentCount)
 		}
-		testutil.RequireEqual(t, "the former name is suspended", f.Machine.GetSummary().Access.IsSuspended("zoe@polaris.example"), true)
 	})
 	t.Run("format 6 reserves the positions", func(t *testing.T) {
 		t.Parallel()
