@@ -6,13 +6,16 @@ import (
 	"crypto/x509"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/model"
 )
 
 // serverExpiryMessage identifies that failure of a handshake, of which gRPC keeps only the text.
@@ -56,6 +59,9 @@ func refuseExpiredServers(config *tls.Config) *tls.Config {
 // of their own: a caller with a wrong clock must be able to revoke, and an operator to renew the certificate.
 func (r *replica) invokeMethod(ctx context.Context, sent call, response any, remote *peer.Peer) error {
 	method, request, current := sent.method, sent.request, r.connection.Load()
+	if method == pb.PermissionService_BatchWrite_FullMethodName || method == pb.PermissionService_AtomicWrite_FullMethodName {
+		ctx = metadata.AppendToOutgoingContext(ctx, model.MaxResponseBytesHeader, strconv.Itoa(maxResponseSize))
+	}
 	isRevocation := sent.hedging == revocationHedging
 	if !isRevocation {
 		current.callCount.Add(1)

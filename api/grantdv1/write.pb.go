@@ -2326,7 +2326,10 @@ type WriteResult struct {
 	// The new or replaced deny rule.
 	DenyRule *DenyRule `protobuf:"bytes,21,opt,name=deny_rule,json=denyRule,proto3" json:"deny_rule,omitempty"`
 	// For AtomicWrite: the result of each of its writes.
-	Results       []*WriteResult `protobuf:"bytes,22,rep,name=results,proto3" json:"results,omitempty"`
+	Results []*WriteResult `protobuf:"bytes,22,rep,name=results,proto3" json:"results,omitempty"`
+	// Only over gRPC: true if text, lists or whole records are left out, because the response would exceed the client's limit.
+	// Repeating the write with its operation ID in a smaller batch returns the complete result.
+	Abbreviated   *bool `protobuf:"varint,23,opt,name=abbreviated,proto3,oneof" json:"abbreviated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2429,6 +2432,13 @@ func (x *WriteResult) GetResults() []*WriteResult {
 		return x.Results
 	}
 	return nil
+}
+
+func (x *WriteResult) GetAbbreviated() bool {
+	if x != nil && x.Abbreviated != nil {
+		return *x.Abbreviated
+	}
+	return false
 }
 
 // Removal reports the effect of a revocation, suspension, denial, cancellation or removal.
@@ -3450,7 +3460,7 @@ const file_grantd_v1_write_proto_rawDesc = "" +
 	"\xa2\x9f\x19\x06\b\x01\x10\x01\x18\x05H\x00R\vatomicWrite\x12c\n" +
 	"\x13migrate_delegations\x18$ \x01(\v2$.grantd.v1.MigrateDelegationsRequestB\n" +
 	"\xa2\x9f\x19\x06\b\x03\x10\x01\x18\x05H\x00R\x12migrateDelegationsB\v\n" +
-	"\toperation\"\xe5\x03\n" +
+	"\toperation\"\x9c\x04\n" +
 	"\vWriteResult\x12&\n" +
 	"\x05grant\x18\x01 \x01(\v2\x10.grantd.v1.GrantR\x05grant\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x129\n" +
@@ -3464,7 +3474,9 @@ const file_grantd_v1_write_proto_rawDesc = "" +
 	"membership\x18\x14 \x01(\v2\x15.grantd.v1.MembershipR\n" +
 	"membership\x120\n" +
 	"\tdeny_rule\x18\x15 \x01(\v2\x13.grantd.v1.DenyRuleR\bdenyRule\x120\n" +
-	"\aresults\x18\x16 \x03(\v2\x16.grantd.v1.WriteResultR\aresults\"\xfb\x01\n" +
+	"\aresults\x18\x16 \x03(\v2\x16.grantd.v1.WriteResultR\aresults\x12%\n" +
+	"\vabbreviated\x18\x17 \x01(\bH\x00R\vabbreviated\x88\x01\x01B\x0e\n" +
+	"\f_abbreviated\"\xfb\x01\n" +
 	"\aRemoval\x12\x18\n" +
 	"\amatched\x18\x01 \x01(\bR\amatched\x12\x1f\n" +
 	"\vgrant_count\x18\x02 \x01(\rR\n" +
@@ -3789,6 +3801,7 @@ func file_grantd_v1_write_proto_init() {
 		(*Write_AtomicWrite)(nil),
 		(*Write_MigrateDelegations)(nil),
 	}
+	file_grantd_v1_write_proto_msgTypes[16].OneofWrappers = []any{}
 	file_grantd_v1_write_proto_msgTypes[20].OneofWrappers = []any{
 		(*AtomicStep_Grant)(nil),
 		(*AtomicStep_Delegate)(nil),

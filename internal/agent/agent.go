@@ -19,6 +19,7 @@ import (
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/model/writekind"
 	"polaris.example/grantd/internal/server"
+	"polaris.example/grantd/internal/server/admission"
 	"polaris.example/grantd/internal/server/authn"
 	"polaris.example/grantd/internal/server/decisionlog"
 	"polaris.example/grantd/internal/server/watch"
@@ -64,6 +65,7 @@ func NewServer(options Options) (*server.Server, error) {
 		endWatches()
 		return nil, err
 	}
+	b.admission = apiServer.API.Admission
 	// The next agent starts only after this one has exited, so no watch may use up the drain's timeout.
 	apiServer.BeforeDrain = func() {
 		endWatches()
@@ -91,9 +93,10 @@ func NewServer(options Options) (*server.Server, error) {
 // backend is a server.Backend that has no state of its own.
 type backend struct {
 	pb.UnimplementedBackupServiceServer
-	client *client.Client
-	local  *LocalDecider
-	routes *routeCounters
+	client    *client.Client
+	local     *LocalDecider
+	routes    *routeCounters
+	admission *admission.Controller
 	// watchLifetime ends when the agent starts to shut down.
 	watchLifetime context.Context
 }
@@ -106,6 +109,11 @@ func (*backend) AuthenticateCaller(context.Context, *wire.Caller) *apierror.Erro
 func (*backend) IsCredentialValid(*wire.Caller, time.Duration) bool { return true }
 
 func (b *backend) CallMethod(ctx context.Context, fullMethodName string, request proto.Message) (proto.Message, error) {
+	charge, refusal := b.reserveResults(ctx, fullMethodName, request)
+	defer charge.Finish()
+	if refusal != nil {
+		return nil, refusal
+	}
 	response, err := b.client.CallMethod(ctx, fullMethodName, request)
 	if batch, isBatch := request.(*pb.BatchWriteRequest); isBatch && err != nil && apierror.From(err).Reason == apierror.OutcomeUnknown {
 		return &pb.BatchWriteResponse{Results: writekind.ListFailedResults(batch.GetWrites(), apierror.From(err).ToProto())}, nil

@@ -3,3 +3,6 @@ package model
 // RefusesEmptyActionsHeader is the gRPC header by which the SDK states that it refuses an access request with an empty list of actions.
 // It has the effect of RequestAccessRequest.all_actions, but a node of version 0.4.0 does not copy it into the log.
 const RefusesEmptyActionsHeader = "grantd-refuses-empty-actions"
+
+// MaxResponseBytesHeader is the gRPC metadata in which a client declares that it accepts responses of more than 4 MiB.
+const MaxResponseBytesHeader = "grantd-max-response-bytes"

@@ -44,6 +44,7 @@ var boundedReads = []boundedRead{
 	{"ListDenyRules", "admin", ``, pageReadStepCount},
 	{"ListDirectoryEntries", "scim", `kind: GROUP`, pageReadStepCount},
 	{"FindRetries", "admin", `writes {revoke {operation_id: "01941f29-7c00-7a3b-9c4d-5e6f708192a3"}}`, 100},
+	{"MeasureAddedBytes", "admin", `writes {request_access {operation_id: "01941f29-7c00-7a3b-9c4d-5e6f708192a3"}}`, 100},
 	{"ListEntitlements", "wide", ``, searchReadStepCount},
 	{"ListGrants", "job", ``, pageReadStepCount},
 	{"ListGrants", "auditor", `issuer: "nobody"`, searchReadStepCount},

@@ -6,8 +6,10 @@ package grpcapi
 
 import (
 	"context"
+	"math"
 	"net"
 	"runtime"
+	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -18,10 +20,12 @@ import (
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/reflection"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/base/panics"
+	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/server/admission"
 	"polaris.example/grantd/internal/server/authn"
@@ -175,6 +179,9 @@ func (s *Server) newUnaryHandler(m *rpc.Method) grpc.MethodHandler {
 		defer receiver.freeMessage()
 		err = m.Invoke(ctx, c, func() (err *apierror.Error) {
 			c.Request, err = receiver.receiveRequest(ctx, &c.Admission)
+			if m.Class != admission.Check {
+				c.MaxResponseBytes = getMaxResponseBytes(ctx)
+			}
 			return err
 		})
 		stream.takeRequest(&c.Admission, err)
@@ -184,4 +191,18 @@ func (s *Server) newUnaryHandler(m *rpc.Method) grpc.MethodHandler {
 		}
 		return mem.Copy(c.Response, messagePool), nil
 	}
+}
+
+// getMaxResponseBytes returns gRPC's default limit on a received message, unless the call declares a higher one.
+func getMaxResponseBytes(ctx context.Context) int {
+	if len(metadata.ValueFromIncomingContext(ctx, model.RefusesEmptyActionsHeader)) > 0 {
+		return math.MaxInt // The Go SDK of version 0.5.0 sends this with each batch, and accepts any response.
+	}
+	maxBytes := 4 << 20
+	for _, value := range metadata.ValueFromIncomingContext(ctx, model.MaxResponseBytesHeader) {
+		if declared, err := strconv.Atoi(value); err == nil {
+			maxBytes = max(maxBytes, declared)
+		}
+	}
+	return maxBytes
 }

@@ -18,6 +18,8 @@ type Call struct {
 	// Request is Body, or a buffer that belongs to the transport.
 	Request        []byte
 	Body, Response []byte
+	// MaxResponseBytes, unless 0, is the largest response to a write that the client accepts.
+	MaxResponseBytes int
 	// Admission is valid from Invoke until Release.
 	Admission admission.Request
 	format    codec.Format

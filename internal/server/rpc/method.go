@@ -200,6 +200,9 @@ func (a *API) newMessageHandler(generated grpc.MethodDesc) func(context.Context,
 			return apierror.From(err)
 		}
 		byteCount := response.(interface{ SizeVT() int }).SizeVT()
+		if isWrite && c.MaxResponseBytes > 0 && byteCount > c.MaxResponseBytes {
+			response, byteCount = abbreviateResponse(response, c.MaxResponseBytes)
+		}
 		// A write has taken effect, so its response must not be replaced by a refusal.
 		if err := c.Admission.AddMemory(byteCount); err != nil && !isWrite {
 			return err

@@ -22,10 +22,6 @@ import (
 )
 
 const (
-	// writeBytes is the memory of a write in progress, with its result and without the text of its request.
-	writeBytes = 1 << 10
-	// minWaitingBytes is the size from which a batch waits for memory, because receiving it again would cost more.
-	minWaitingBytes = 1 << 20
 	// readBytes is the memory of a read in progress, with its stack and its snapshot.
 	readBytes = 12 << 10
 	// The report of a subject's revocation counts its grants outside any step, also for a retry. These are its highest costs.
@@ -230,9 +226,10 @@ func (s *service) runWrites(ctx context.Context, caller *wire.Caller, writes []*
 	}
 	request, overloadError := s.Admission.StartRequest(caller.GetSubject(), class)
 	defer request.Finish()
-	// The text is held again in the proposal and in the results.
-	byteCount := len(writes)*writeBytes + 2*(&pb.BatchWriteRequest{Writes: writes}).SizeVT() + s.estimateRenewalBytes(ctx, caller, writes)
-	if overloadError = cmp.Or(overloadError, request.ReserveMemory(ctx, byteCount, byteCount > minWaitingBytes)); overloadError != nil {
+	if overloadError == nil {
+		overloadError = s.reserveWriteMemory(ctx, &request, caller, writes)
+	}
+	if overloadError != nil {
 		return nil, overloadError
 	}
 	isRefusedByLeader := false

@@ -55,7 +55,7 @@ func CheckBatchOrder(e *execution.Context, laterIDs []string, enforced []Ambiguo
 			return apierror.New(apierror.FailedPrecondition,
 				"operation %s follows this write in the batch, has the same target and may have run, because its ID is more than %s old; "+
 					"to run both in this order, send each with a new operation_id", text, model.RetryWindow)
-		case e.Outcomes.GetOutcome(id, e.Caller.GetSubject()) != nil || slices.Contains(enforced, AmbiguousConstraint{e.Summary.Index, text}):
+		case e.Outcomes.HasOutcome(id, e.Caller.GetSubject()) || slices.Contains(enforced, AmbiguousConstraint{e.Summary.Index, text}):
 			return apierror.New(apierror.FailedPrecondition,
 				"operation %s follows this write in the batch, has the same target and has already run; "+
 					"to run this write after it, send it with a new operation_id", text)

@@ -28,15 +28,15 @@ func DescribeFailedOutcome(outcome *wire.StoredOutcome) *pb.Error {
 
 // FindOutcome returns nil if the caller has not used the current operation ID.
 func FindOutcome(e *execution.Context, requestHash []byte) *wire.StoredOutcome {
-	recorded := e.Outcomes.GetOutcome(e.OperationID, e.Caller.GetSubject())
-	if recorded == nil {
+	recorded, exists := e.Outcomes.GetHeader(e.OperationID, e.Caller.GetSubject())
+	if !exists {
 		return nil
 	}
 	if !bytes.Equal(recorded.RequestHash, requestHash) {
 		return execution.NewFailedOutcome(apierror.NewForField(apierror.OperationIDReused, OperationIDField,
 			"it was already used for a different request; a retry must repeat the request exactly, and a new request needs a new ID"))
 	}
-	return recorded
+	return e.Outcomes.GetOutcome(e.OperationID, e.Caller.GetSubject())
 }
 
 // AdmitOperation decides whether an operation without a recorded outcome may run in this entry.

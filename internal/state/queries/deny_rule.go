@@ -3,10 +3,12 @@ package queries
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/state/access"
 	"polaris.example/grantd/internal/state/entity"
 	"polaris.example/grantd/internal/state/index"
@@ -53,7 +55,13 @@ func (d denyRule) intersectActions(granted []string) []string {
 	if slices.Contains(granted, model.AllActions) {
 		return d.Actions
 	}
-	return slices.DeleteFunc(slices.Clone(granted), func(action string) bool { return !entity.HasAction(d.Actions, action) })
+	var denied []string
+	for _, action := range granted {
+		if entity.HasAction(d.Actions, action) {
+			denied = append(denied, action)
+		}
+	}
+	return denied
 }
 
 // restrictedAccess is what deny rules leave of an access.
@@ -68,6 +76,8 @@ type restrictedAccess struct {
 // restrictAccess applies the rules to the actions that grants allow subject on pattern.
 func (s denyRuleSet) restrictAccess(subject string, actions []string, pattern model.Pattern) restrictedAccess {
 	result := restrictedAccess{actions: actions, expiresAt: model.MaxTime}
+	// No response holds more than maxResultBytes of exclusions, so the further ones would only take memory.
+	copiedBytes := 0
 	for _, rule := range s {
 		rulePattern := model.Pattern{Text: rule.Resource, HasWildcards: true}
 		if !rulePattern.Intersects(pattern) {
@@ -87,11 +97,35 @@ func (s denyRuleSet) restrictAccess(subject string, actions []string, pattern mo
 			result.actions = slices.DeleteFunc(slices.Clone(result.actions),
 				func(action string) bool { return entity.HasAction(rule.Actions, action) })
 		}
-		if !isCovered || slices.Contains(result.actions, model.AllActions) {
-			result.exclusions = append(result.exclusions, &pb.Exclusion{DenyRule: rule.Name, Resource: rule.Resource, Actions: denied})
+		hasAllActions := slices.Contains(result.actions, model.AllActions)
+		if hasAllActions || !isCovered && copiedBytes <= maxResultBytes {
+			exclusion := &pb.Exclusion{DenyRule: rule.Name, Resource: rule.Resource, Actions: denied}
+			if result.exclusions = append(result.exclusions, exclusion); !hasAllActions {
+				copiedBytes += exclusion.SizeVT()
+			}
 		}
 	}
 	return result
+}
+
+// listDeniedActions returns the sorted exceptions to model.AllActions, or a refusal if they have more than maxPageBytes.
+func (a restrictedAccess) listDeniedActions() ([]string, *apierror.Error) {
+	if !slices.Contains(a.actions, model.AllActions) {
+		return nil, nil
+	}
+	isDenied, byteCount := map[string]bool{}, 0
+	for _, exclusion := range a.exclusions {
+		for _, action := range exclusion.Actions {
+			if !isDenied[action] {
+				isDenied[action], byteCount = true, byteCount+len(action)+itemOverheadBytes
+			}
+		}
+		if byteCount > maxPageBytes {
+			return nil, apierror.New(apierror.LimitExceeded,
+				"the actions that deny rules forbid on the resource exceed the limit of %d bytes; check single actions instead", maxPageBytes)
+		}
+	}
+	return slices.Sorted(maps.Keys(isDenied)), nil
 }
 
 // explainDenyRules describes the rules that cover the query, those that deny first. The others deny nothing before firstStart.

@@ -95,6 +95,9 @@ func (r *Reader) ExplainCheck(caller *wire.Caller, request *pb.CheckRequest, int
 	if len(candidates) > 0 || r.summary.Access.IsAuthorized(caller, access.ListDenyRules, model.Pattern{Text: query.Resource}) {
 		response.DenyRules = rules
 	}
+	for len(response.Candidates) > 1 && response.SizeVT() > maxResultBytes {
+		response.Candidates, response.Truncated = response.Candidates[:len(response.Candidates)-1], true
+	}
 	if decision.Reason == pb.Reason_ALLOWED {
 		expiresAt := min(findLatestExpiry(decision, candidates), rulesStartAt)
 		if continuesUntil := e.snapshot.FindContinuousExpiry(query, expiresAt); continuesUntil > expiresAt {

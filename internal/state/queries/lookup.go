@@ -276,16 +276,12 @@ func listActions(
 	maps.DeleteFunc(isAllowed, func(_ string, value bool) bool { return !value })
 	path := model.Pattern{Text: query.Resource}
 	remaining := selectDenyRules(r.summary, e.snapshot, path).restrictAccess(query.Subject, slices.Sorted(maps.Keys(isAllowed)), path)
-	if err := r.finishQuery(e.snapshot.GetChangedIndex(), refusal); err != nil {
+	deniedActions, sizeFailure := remaining.listDeniedActions()
+	if err := r.finishQuery(e.snapshot.GetChangedIndex(), cmp.Or(refusal, sizeFailure)); err != nil {
 		return nil, err
 	}
 	response := &pb.ListActionsResponse{Actions: remaining.actions, Index: r.GetChangedIndex(), ContextMissing: e.snapshot.LacksContext()}
-	if slices.Contains(remaining.actions, model.AllActions) {
-		for _, exclusion := range remaining.exclusions {
-			response.DeniedActions = append(response.DeniedActions, exclusion.Actions...)
-		}
-		response.DeniedActions = model.CanonicalizeActions(response.DeniedActions)
-	}
+	response.DeniedActions = deniedActions
 	if len(response.Actions) > pageSize {
 		response.Actions, response.NextPageToken = response.Actions[:pageSize], response.Actions[pageSize-1]
 	}

@@ -3,6 +3,7 @@ package queries
 import (
 	"cmp"
 	"encoding/base64"
+	"slices"
 	"strings"
 	"time"
 
@@ -58,6 +59,16 @@ type lookupPage struct {
 	results                                          []*pb.Access
 	remainingResults, remainingSteps, remainingBytes int
 	isFull                                           bool
+	// position is that of the last call of takeSteps.
+	position lookupPosition
+	// refusal is set if the first result is too large for any page.
+	refusal *apierror.Error
+}
+
+type lookupPosition struct {
+	grantee        string
+	grant          model.ID
+	memberPosition []uint64
 }
 
 type lookupRequest interface {
@@ -137,15 +148,23 @@ func (p *lookupPage) getGrantBefore() model.ID {
 
 // takeSteps accounts for the work at one position. If the page is full, it returns false and the next page starts there.
 func (p *lookupPage) takeSteps(stepCount int, grantee string, grant model.ID, memberPosition []uint64) bool {
-	isCanceled := !p.meter.CountAccess(metering.StepsPerNextKey, nil)
-	p.isFull = isCanceled || min(p.remainingResults, p.remainingSteps, p.remainingBytes) <= 0
 	if p.isFull {
-		p.token.Grantee = grantee
-		p.token.GrantKey = grant.AppendKey(nil)
-		p.token.MemberPosition = memberPosition
+		return false
+	}
+	isCanceled := !p.meter.CountAccess(metering.StepsPerNextKey, nil)
+	p.position = lookupPosition{grantee, grant, memberPosition}
+	if isCanceled || min(p.remainingResults, p.remainingSteps, p.remainingBytes) <= 0 {
+		p.endPage()
 	}
 	p.remainingSteps -= stepCount
 	return !p.isFull
+}
+
+// endPage makes the next page start at the present position.
+func (p *lookupPage) endPage() {
+	p.isFull = true
+	p.token.Grantee, p.token.GrantKey = p.position.grantee, p.position.grant.AppendKey(nil)
+	p.token.MemberPosition = slices.Clone(p.position.memberPosition)
 }
 
 // addIfChosen lists what findAccess allows now, if isChosen accepts what it allowed at the first page.
@@ -186,9 +205,18 @@ func (p *lookupPage) addResult(subject, action string, found index.Access) {
 		result.Actions = remaining.actions
 		p.describeAccess(result)
 	}
+	byteCount := result.SizeVT()
+	if maxPageBytes-p.remainingBytes+byteCount > maxResultBytes {
+		if p.endPage(); len(p.results) == 0 {
+			p.refusal = apierror.New(apierror.LimitExceeded,
+				"the deny rules that exclude parts of grant %s exceed the limit of %d bytes in one result; ask for a narrower resource or one action",
+				result.GrantId, maxResultBytes)
+		}
+		return
+	}
 	p.results = append(p.results, result)
 	p.remainingResults--
-	p.remainingBytes -= result.SizeVT()
+	p.remainingBytes -= byteCount
 }
 
 func (p *lookupPage) setScope(scope model.Pattern) {
@@ -228,6 +256,9 @@ func (p *lookupPage) finishPage(r *Reader) (nextToken string, err error) {
 	if p.loader == nil && p.first.IsOutdated() {
 		return "", r.finishQuery(0, apierror.NewForField(apierror.FailedPrecondition, pageTokenField,
 			"an action set has changed since the first page, or a condition has; start again without a token"))
+	}
+	if p.refusal != nil {
+		return "", r.finishQuery(p.current.GetChangedIndex(), p.refusal)
 	}
 	if p.isFull {
 		data, _ := p.token.MarshalVT() // The generated encoder has no failing case for this message.

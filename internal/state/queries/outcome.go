@@ -2,7 +2,6 @@ package queries
 
 import (
 	pb "polaris.example/grantd/api/grantdv1"
-	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/writekind"
 	"polaris.example/grantd/internal/state/idempotency"
 	"polaris.example/grantd/internal/wire"
@@ -18,13 +17,4 @@ func (r *Reader) FindRetries(caller *wire.Caller, batch *pb.BatchWriteRequest) (
 		}
 	}
 	return retries, r.finishQuery(0, nil)
-}
-
-// SumGrantBytes returns the stored size of the grants with ids. It authorizes nobody, and is not part of the API.
-func (r *Reader) SumGrantBytes(ids []model.ID) (byteCount int, _ error) {
-	for _, id := range ids {
-		g, _ := r.view.Grants.FindGrant(id)
-		byteCount += g.SizeVT()
-	}
-	return byteCount, r.finishQuery(0, nil)
 }

@@ -14,6 +14,8 @@ const (
 	MaxPageSize = 1000
 	// maxPageBytes keeps a page of the largest grants below gRPC's default message limit.
 	maxPageBytes = 3 << 20
+	// maxResultBytes limits the results of a response, however large one of them is. The rest of 4 MiB is for its other fields.
+	maxResultBytes = 4<<20 - 64<<10
 )
 
 // page collects the matches of a list query, within the bounds on their number, their size and the candidates examined.

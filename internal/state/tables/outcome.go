@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/state/keyspace"
@@ -75,26 +77,63 @@ func (w OutcomeWriter) PutOutcome(id keyspace.OperationID, caller string, outcom
 	w.transaction.putValue(newOutcomeKey(id, caller), outcome)
 }
 
-// GetOutcome returns nil if caller has not used id, or if id has left the retry window.
+// GetOutcome returns nil if caller has not used id, or id has left the retry window.
 func (w OutcomeWriter) GetOutcome(id keyspace.OperationID, caller string) *wire.StoredOutcome {
-	if !w.transaction.database.recentOperations.mayHaveOutcome(id) {
+	recorded := &wire.StoredOutcome{}
+	if !w.transaction.database.recentOperations.mayHaveOutcome(id) || !w.transaction.findOutcome(id, caller, recorded) {
 		return nil
 	}
-	return w.transaction.findOutcome(id, caller)
+	return recorded
+}
+
+// GetHeader is GetOutcome without the decoding of the result, which can have a MiB.
+func (w OutcomeWriter) GetHeader(id keyspace.OperationID, caller string) (_ OutcomeHeader, exists bool) {
+	if !w.transaction.database.recentOperations.mayHaveOutcome(id) {
+		return OutcomeHeader{}, false
+	}
+	return w.transaction.FindOutcomeHeader(id, caller)
+}
+
+// HasOutcome reports whether GetOutcome would return an outcome.
+func (w OutcomeWriter) HasOutcome(id keyspace.OperationID, caller string) bool {
+	_, exists := w.GetHeader(id, caller)
+	return exists
+}
+
+// OutcomeHeader is the request hash and the encoded size of a stored outcome.
+type OutcomeHeader struct {
+	RequestHash []byte
+	ByteCount   int
+}
+
+// UnmarshalVT relies on the encoder, which writes the fields in the order of their numbers.
+func (h *OutcomeHeader) UnmarshalVT(data []byte) error {
+	const requestHashNumber = 1
+	h.ByteCount = len(data)
+	number, _, length := protowire.ConsumeField(data)
+	if number != requestHashNumber {
+		return nil
+	}
+	var first wire.StoredOutcome
+	err := first.UnmarshalVT(data[:length])
+	h.RequestHash = first.RequestHash
+	return err
+}
+
+// FindOutcomeHeader is OutcomeWriter.GetHeader for any View.
+func (v *View) FindOutcomeHeader(id keyspace.OperationID, caller string) (header OutcomeHeader, exists bool) {
+	exists = v.findOutcome(id, caller, &header)
+	return header, exists
 }
 
 // HasOutcome reports whether GetOutcome would return an outcome for the caller's id.
 func (v *View) HasOutcome(id keyspace.OperationID, caller string) bool {
-	return v.findOutcome(id, caller) != nil
+	return v.findOutcome(id, caller, &OutcomeHeader{})
 }
 
 // findOutcome hides the outcomes that have left the retry window, because each process deletes them on its own schedule.
-func (v *View) findOutcome(id keyspace.OperationID, caller string) *wire.StoredOutcome {
-	recorded := &wire.StoredOutcome{}
-	if HasLeftRetryWindow(id, v.Summary.Floor) || !v.getValue(newOutcomeKey(id, caller), recorded) {
-		return nil
-	}
-	return recorded
+func (v *View) findOutcome(id keyspace.OperationID, caller string, target decodable) bool {
+	return !HasLeftRetryWindow(id, v.Summary.Floor) && v.getValue(newOutcomeKey(id, caller), target)
 }
 
 // HasLeftRetryWindow reports whether the timestamp of id is more than model.RetryWindow before floor.

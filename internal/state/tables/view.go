@@ -17,8 +17,10 @@ const deletedValue = "\x00"
 type Message interface {
 	SizeVT() int
 	MarshalToSizedBufferVT(buffer []byte) (int, error)
-	UnmarshalVT(data []byte) error
+	decodable
 }
+
+type decodable interface{ UnmarshalVT(data []byte) error }
 
 // View reads the state as of Summary. Writes and queries share it, so they agree
 // on what exists and who may see it.
@@ -81,7 +83,7 @@ func (v *View) SetError(err error) {
 }
 
 // getValue decodes the value of key into target and reports whether there is one.
-func (v *View) getValue(key []byte, target Message) bool {
+func (v *View) getValue(key []byte, target decodable) bool {
 	value, found := v.uncommitted[string(key)]
 	if !found && v.outerUncommitted != nil {
 		value, found = v.outerUncommitted[string(key)]
@@ -101,7 +103,7 @@ func (v *View) getValue(key []byte, target Message) bool {
 	return found && v.decodeValue(key, value, target)
 }
 
-func (v *View) decodeValue(key, value []byte, target Message) bool {
+func (v *View) decodeValue(key, value []byte, target decodable) bool {
 	if err := target.UnmarshalVT(value); err != nil {
 		v.setDecodingError(key, err)
 		return false
