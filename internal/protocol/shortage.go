@@ -16,11 +16,6 @@ import (
 // SetResources sets whether this node is short of disk space or memory, and whether it is close to that. Every message tells the peers.
 func (n *Node) SetResources(isLow, isScarce bool) { n.resourcesLow, n.capacityScarce = isLow, isScarce }
 
-// addsGrant reports whether write adds a record to the state at a rate that only the caller limits.
-func addsGrant(write *pb.Write) bool {
-	return write.GetGrant() != nil || write.GetDelegate() != nil || write.GetAddMember() != nil || write.GetAddDirectoryMember() != nil
-}
-
 // surveyResources returns the other voters that are short of resources, and whether a reachable majority is not.
 func surveyResources(n *Node) (lowPeers []string, hasHealthyMajority bool) {
 	return surveyVoters(n, n.resourcesLow, func(peer *peers.Peer) bool { return peer.ResourcesLow })
@@ -65,7 +60,7 @@ func checkResources(n *Node, writes []*pb.Write) *apierror.Error {
 	} else if hasHealthyMajority {
 		return nil
 	}
-	if len(lowNodes) == 0 || !slices.ContainsFunc(writes, addsGrant) {
+	if len(lowNodes) == 0 || !slices.ContainsFunc(writes, writekind.AddsGrant) {
 		return nil
 	}
 	return apierror.New(apierror.ResourcesLow,

@@ -11,6 +11,7 @@ import (
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/model/writekind"
 	"polaris.example/grantd/internal/state/execution"
+	"polaris.example/grantd/internal/state/migration"
 )
 
 // maxAtomicItemCount bounds the writes, and the preconditions, of an atomic write.
@@ -107,14 +108,30 @@ func (o atomicOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
 	writes := writekind.ListAtomicWrites(proto.CloneOf(o.AtomicWriteRequest))
 	results := make([]*pb.WriteResult, len(writes))
 	e.Outcome.Result = &pb.WriteResult{Results: results}
-	return e.RunAtomically(func(e *execution.Context) (refusal *apierror.Error) {
+	hasEffect := make([]bool, len(writes))
+	refusal := e.RunAtomically(func(e *execution.Context) (refusal *apierror.Error) {
 		for _, index := range orderSteps(writes) {
-			if results[index], refusal = executeStep(e, writes[index]); refusal != nil {
+			if results[index], hasEffect[index], refusal = executeStep(e, writes[index]); refusal != nil {
 				return locateFailure("writes", index, refusal)
 			}
 		}
 		return nil
 	})
+	if refusal == nil && slices.Contains(hasEffect, false) && e.HasRule(migration.AtomicEventsOmitIneffectiveSteps) {
+		o.omitIneffectiveSteps(e, hasEffect)
+	}
+	return refusal
+}
+
+// omitIneffectiveSteps replaces the write that is audited. hasEffect is parallel to the steps.
+func (o atomicOperation) omitIneffectiveSteps(e *execution.Context, hasEffect []bool) {
+	audited := &pb.AtomicWriteRequest{OperationId: o.OperationId, Preconditions: o.Preconditions}
+	for index, step := range o.Writes {
+		if hasEffect[index] {
+			audited.Writes = append(audited.Writes, step)
+		}
+	}
+	e.Write, e.HasNoEffect = &pb.Write{Operation: &pb.Write_AtomicWrite{AtomicWrite: audited}}, len(audited.Writes) == 0
 }
 
 // orderSteps returns the indexes of writes with the removals last, so that no other step depends on them.
@@ -134,14 +151,14 @@ func orderSteps(writes []*pb.Write) []int {
 	return slices.Concat(others, revokes, memberRemovals)
 }
 
-func executeStep(e *execution.Context, write *pb.Write) (result *pb.WriteResult, refusal *apierror.Error) {
+func executeStep(e *execution.Context, write *pb.Write) (result *pb.WriteResult, hasEffect bool, refusal *apierror.Error) {
 	_, refusal = e.ExecuteDerivedWrite(write, func(e *execution.Context) *apierror.Error {
 		e.Outcome.Index, e.Outcome.FloorUnixNanos = e.Summary.Index, int64(e.Summary.Floor)
 		if refusal := newOperation(write).ExecuteWrite(e); refusal != nil {
 			return refusal
 		}
-		result = newResult(e, write, e.Outcome)
+		result, hasEffect = newResult(e, write, e.Outcome), !e.HasNoEffect
 		return nil
 	})
-	return result, refusal
+	return result, hasEffect, refusal
 }

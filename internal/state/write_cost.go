@@ -103,6 +103,8 @@ func MaySearchGroups(key CostKey, write *pb.Write) bool {
 		return true
 	case *pb.Write_Delegate:
 		return !key.IsRepeat
+	case *pb.Write_AtomicWrite:
+		return writekind.HasStep(write, func(step *pb.Write) bool { return MaySearchGroups(key, step) })
 	default:
 		return write.GetAddMember().GetMemberGroup() != ""
 	}
@@ -112,6 +114,9 @@ func MaySearchGroups(key CostKey, write *pb.Write) bool {
 func (m *Machine) MaySearchMember(key CostKey, write *pb.Write, isTarget func(member string) bool) bool {
 	if m.index == nil {
 		return false
+	}
+	if write.GetAtomicWrite() != nil {
+		return writekind.HasStep(write, func(step *pb.Write) bool { return MaySearchGroups(key, step) && m.MaySearchMember(key, step, isTarget) })
 	}
 	origin := key.Subject
 	if removal := write.GetRemoveMember(); removal != nil {

@@ -23,7 +23,7 @@ The trial sees earlier steps in the store, but not in the index. Each refusal th
 | Refusal | Handling |
 |---|---|
 | An action is the name of an action set | The trial skips the index's shortcut, and reads the store. |
-| A cycle, or a limit of memberships | Only the trial checks, on the graph before the batch. One new nesting cannot close a cycle that this misses. A member can exceed its limit of 4,096 groups by 99. |
+| A cycle, or a limit of memberships | Only the trial checks, on the graph before the batch. One new nesting cannot close a cycle that this misses. From format 6, the trial also counts the groups that its own steps add to a member. |
 | The parent, path or actions of a delegation | Removals run last, and a delegation may not follow `add_member` or `put_action_set`. |
 | No position is left for an ID | `remove_member` runs last, and a batch starts only in the first half of an entry. |
 

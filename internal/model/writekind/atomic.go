@@ -2,6 +2,7 @@ package writekind
 
 import (
 	"fmt"
+	"iter"
 	"slices"
 	"strings"
 
@@ -20,6 +21,31 @@ func ListAtomicWrites(request *pb.AtomicWriteRequest) []*pb.Write {
 		copyOperation(writes[index], step)
 	}
 	return writes
+}
+
+// WalkSteps yields the steps of an atomic write, and any other write itself. Code that classifies writes by their kind uses it.
+func WalkSteps(write *pb.Write) iter.Seq[*pb.Write] {
+	return func(yield func(*pb.Write) bool) {
+		if write.GetAtomicWrite() == nil {
+			yield(write)
+			return
+		}
+		for _, step := range ListAtomicWrites(write.GetAtomicWrite()) {
+			if !yield(step) {
+				return
+			}
+		}
+	}
+}
+
+// HasStep reports whether isMatch accepts a result of WalkSteps.
+func HasStep(write *pb.Write, isMatch func(step *pb.Write) bool) bool {
+	for step := range WalkSteps(write) {
+		if isMatch(step) {
+			return true
+		}
+	}
+	return false
 }
 
 // copyOperation sets in target the field with the number of the operation of source, and reports whether there is one.

@@ -124,6 +124,13 @@ func IsRevocation(write *pb.Write) bool {
 	return kind != nil && kind.Class == pb.WriteDeclaration_REVOCATION
 }
 
+// AddsGrant reports whether write adds a record to the state at a rate that only the caller limits.
+func AddsGrant(write *pb.Write) bool {
+	return HasStep(write, func(step *pb.Write) bool {
+		return step.GetGrant() != nil || step.GetDelegate() != nil || step.GetAddMember() != nil || step.GetAddDirectoryMember() != nil
+	})
+}
+
 // IsRepair reports whether write changes the cluster itself, which needs no clock.
 func IsRepair(write *pb.Write) bool {
 	kind := GetKind(write)

@@ -87,6 +87,7 @@ func TestRepeatedBatchReinstatesUnlessALaterWriteSuspends(t *testing.T) {
 	for removal, expected := range map[string]string{
 		`deprovision {kind: USER entry_id: "u"}`: apierror.FailedPrecondition,
 		`suspend_subject {subject: "alice"}`:     apierror.FailedPrecondition,
+		`suspend_subject {subject: "Alice"}`:     apierror.FailedPrecondition,
 		`revoke_subject {subject: "alice"}`:      "",
 	} {
 		f := statetest.NewFixture(t)

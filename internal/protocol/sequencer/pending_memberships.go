@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/model/writekind"
 	"polaris.example/grantd/internal/state"
 	"polaris.example/grantd/internal/state/entity"
 )
@@ -41,10 +42,14 @@ func (t *costTable) countPendingSteps(key state.CostKey, write *pb.Write) int {
 
 // addPendingMembership follows estimateWeight. It ignores a write that adds no member.
 func (t *costTable) addPendingMembership(key state.CostKey, write *pb.Write, slot *windowEntry) {
-	added := write.GetAddMember()
-	if added == nil {
-		return
+	for step := range writekind.WalkSteps(write) {
+		if added := step.GetAddMember(); added != nil {
+			t.addPendingMember(key, added, slot)
+		}
 	}
+}
+
+func (t *costTable) addPendingMember(key state.CostKey, added *pb.AddMemberRequest, slot *windowEntry) {
 	// The caller's searches have the highest weight already, so the trial is skipped.
 	stepCount := maxPendingStepCount
 	if t.pendingStepCounts[key.Subject] < maxPendingStepCount || added.MemberGroup != "" {

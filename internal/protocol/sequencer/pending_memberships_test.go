@@ -1,9 +1,12 @@
 package sequencer
 
 import (
+	"fmt"
 	"testing"
+	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/state"
 	"polaris.example/grantd/internal/state/statetest"
 	"polaris.example/grantd/internal/wire"
@@ -91,4 +94,18 @@ func TestWindowThatCheapWritesHaveGrownAdmitsFewUnboundedSearches(t *testing.T) 
 	if writeCount := fillWindow("loader"); writeCount != grantCount {
 		t.Fatalf("%d grants are unreleased after the last search was released, expected %d", writeCount, grantCount)
 	}
+}
+
+func TestAtomicWriteWeighsAtLeastAsMuchAsItsSteps(t *testing.T) {
+	f := statetest.NewFixture(t)
+	wide := f.NewGrant("alice", time.Hour)
+	for index := range 4 * actionsPerWeight {
+		wide.GetGrant().Actions = append(wide.GetGrant().Actions, fmt.Sprint(index))
+	}
+	nesting := f.ParseWrite(`add_member {group: "outer" member_group: "inner" ttl {seconds: 60}}`)
+	atomic := statetest.NewAtomicSample(wide, nesting)
+	testutil.RequireEqual(t, "weight", getWeight(atomic), getWeight(wide)+getWeight(nesting))
+	costs, key := newCostTable(estimateNoSteps), state.CostKey{Subject: "admin"}
+	costs.addPendingMembership(key, atomic, &windowEntry{})
+	testutil.RequireEqual(t, "pending steps", costs.totalPendingStepCount, minNestingStepCount)
 }

@@ -43,6 +43,14 @@ const directoryWeight = 4
 
 // getWeight returns the share of a queue that write takes, and the least that it takes of a window.
 func getWeight(write *pb.Write) int {
+	if atomic := write.GetAtomicWrite(); atomic != nil {
+		stepWeight := 0
+		for _, step := range writekind.ListAtomicWrites(atomic) {
+			stepWeight += getWeight(step)
+		}
+		// The size also has the preconditions.
+		return max(stepWeight, 1+write.SizeVT()/bytesPerWeight)
+	}
 	if write.GetPutDirectoryEntry() != nil || write.GetAddDirectoryMember() != nil ||
 		write.GetRemoveDirectoryMember() != nil || write.GetDeprovision() != nil {
 		return directoryWeight

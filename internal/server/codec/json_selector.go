@@ -9,6 +9,7 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/model/writekind"
 	"polaris.example/grantd/internal/state/access"
 )
 
@@ -22,13 +23,13 @@ func validateSelectors(data []byte, message proto.Message) *apierror.Error {
 		return refuseEmptyFields(data, message, "resource", "actions", "max_access")
 	case *pb.ListGrantsRequest:
 		return refuseEmptyFields(data, message, "subject", "resource", "parent_grant_id", "group", "covered_path", "action",
-			"action_set", "issuer")
+			"action_set", "issuer", "owner")
 	case *pb.ListSubjectsRequest:
 		return refuseEmptyFields(data, message, "subject_prefix")
 	case *pb.ListResourcesRequest:
 		return refuseEmptyFields(data, message, "within")
 	case *pb.ListMembershipsRequest:
-		return refuseEmptyFields(data, message, "group", "subject", "member_group", "member_contains", "issuer")
+		return refuseEmptyFields(data, message, "group", "subject", "member_group", "member_contains", "issuer", "owner")
 	case *pb.ListGroupsRequest:
 		return refuseEmptyFields(data, message, "group", "administrator")
 	case *pb.RoleRequest:
@@ -36,15 +37,21 @@ func validateSelectors(data []byte, message proto.Message) *apierror.Error {
 		if role, _ := access.ParseRole(message.GetRole()); role.IsScoped() || role.HasOptionalScopes() {
 			return refuseEmptyFields(data, message, "scopes")
 		}
-	case *pb.ListActionSetsRequest:
+	case *pb.ListActionSetsRequest, *pb.ListConditionsRequest, *pb.ListDenyRulesRequest:
 		return refuseEmptyFields(data, message, "name")
-	case *pb.ListRolesRequest, *pb.ListEntitlementsRequest, *pb.ListRequestsRequest:
+	case *pb.ListRolesRequest, *pb.ListRequestsRequest, *pb.ListPeopleRequest, *pb.ListQuotasRequest:
 		return refuseEmptyFields(data, message, "subject")
+	case *pb.ListEntitlementsRequest:
+		return refuseEmptyFields(data, message, "subject", "entitlement")
+	case *pb.ListDirectoryEntriesRequest:
+		return refuseEmptyFields(data, message, "values", "assigned_group")
 	case *pb.QueryAuditRequest:
 		return refuseEmptyFields(data, message, "subject", "resource", "group")
 	case *pb.Write:
-		if request := message.GetRequestAccess(); request != nil {
-			return prefixSelectorError("request_access", validateSelectors(findJSONField(data, message, "request_access"), request))
+		if hasSelectors(message) {
+			name := writekind.GetKind(message).Name
+			request, _ := writekind.GetRequest(message)
+			return prefixSelectorError(name, validateSelectors(findJSONField(data, message, protoreflect.Name(name)), request))
 		}
 	case *pb.BatchWriteRequest:
 		return validateBatchSelectors(data, message)
@@ -52,8 +59,13 @@ func validateSelectors(data []byte, message proto.Message) *apierror.Error {
 	return nil
 }
 
+// hasSelectors reports whether validateSelectors has a case for the request of write. It spares other batches a second decoding.
+func hasSelectors(write *pb.Write) bool {
+	return write.GetRequestAccess() != nil || write.GetAddRole() != nil || write.GetRemoveRole() != nil
+}
+
 func validateBatchSelectors(data []byte, batch *pb.BatchWriteRequest) *apierror.Error {
-	if !slices.ContainsFunc(batch.GetWrites(), func(write *pb.Write) bool { return write.GetRequestAccess() != nil }) {
+	if !slices.ContainsFunc(batch.GetWrites(), hasSelectors) {
 		return nil
 	}
 	var items []json.RawMessage

@@ -3,6 +3,7 @@ package service
 import (
 	"context"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -11,12 +12,13 @@ import (
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/model/writekind"
 	"polaris.example/grantd/internal/server/admission"
 	"polaris.example/grantd/internal/state/access"
 	"polaris.example/grantd/internal/wire"
 )
 
-// A write that is refused or matches nothing is charged to no quota, but takes log space and leaves an outcome.
+// A write that is refused, matches nothing or repeats an earlier one is charged to no quota, but takes log space.
 // journal/decisions/state-bounds.md has the alternatives to this rate limit.
 const (
 	refusalBurstBytes     = 16 << 20
@@ -30,7 +32,7 @@ const (
 )
 
 var errRefusalLimit = apierror.New(apierror.Overloaded,
-	"too many writes of the caller were refused or matched nothing; for now it may send no batch, and %d single writes a second",
+	"too many writes of the caller were refused, matched nothing or were retries; for now it may send no batch, and %d single writes a second",
 	singleWritesPerSecond)
 
 // refusalKey has the class, so that a caller's refused grants never delay its revocations.
@@ -82,12 +84,29 @@ func (l *refusalLimiter) chargeBytes(key refusalKey, writeCount, byteCount int, 
 }
 
 // countRefusedBytes leaves out the failures that are the cluster's, such as a missing clock.
-func countRefusedBytes(writes []*pb.Write, results []*pb.WriteResult) (byteCount int) {
+// previousIndex was applied before the proposal of writes, so a result at or below it answers a retry.
+func countRefusedBytes(writes []*pb.Write, results []*pb.WriteResult, previousIndex uint64) (byteCount int) {
 	for index, result := range results {
 		failure := apierror.FromProto(result.GetError())
-		isRefused := failure != nil && !failure.IsRetryable()
-		if isRefused || result.GetRemoval() != nil && !result.GetRemoval().GetMatched() {
-			byteCount += writes[index].SizeVT() + result.GetRequest().SizeVT() + outcomeBytes
+		switch write := writes[index]; {
+		case failure != nil && !failure.IsRetryable(), result.GetRemoval() != nil && !result.GetRemoval().GetMatched():
+			byteCount += write.SizeVT() + result.GetRequest().SizeVT() + outcomeBytes
+		case result.GetIndex() != 0 && result.GetIndex() <= previousIndex:
+			// A retry takes log space again, but leaves no outcome.
+			byteCount += write.SizeVT()
+		case len(result.GetResults()) > 0:
+			byteCount += countRefusedSteps(write.GetAtomicWrite(), result.Results)
+		}
+	}
+	return byteCount
+}
+
+// countRefusedSteps takes a successful atomic write. If none of its steps has matched, it also counts its preconditions.
+func countRefusedSteps(atomic *pb.AtomicWriteRequest, results []*pb.WriteResult) (byteCount int) {
+	byteCount = countRefusedBytes(writekind.ListAtomicWrites(atomic), results, 0)
+	if !slices.ContainsFunc(results, func(result *pb.WriteResult) bool { return result.Removal == nil || result.Removal.Matched }) {
+		for _, precondition := range atomic.GetPreconditions() {
+			byteCount += precondition.SizeVT()
 		}
 	}
 	return byteCount
@@ -111,7 +130,7 @@ func (s *service) proposeWrites(
 		ctx = context.WithoutCancel(ctx)
 	}
 	results, err := s.Replica.Write(ctx, caller, writes)
-	if byteCount := countRefusedBytes(writes, results); byteCount > 0 {
+	if byteCount := countRefusedBytes(writes, results, summary.Index); byteCount > 0 {
 		// Each proposal carries its caller, whose groups can be far larger than outcomeBytes.
 		for _, group := range caller.GetGroups() {
 			byteCount += len(group)

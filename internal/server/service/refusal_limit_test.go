@@ -10,6 +10,7 @@ import (
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/model/writekind"
 	"polaris.example/grantd/internal/server/admission"
 	"polaris.example/grantd/internal/state/access"
 	"polaris.example/grantd/internal/state/tables"
@@ -81,4 +82,34 @@ func TestRefusalsAreChargedForTheGroupsOfTheirCaller(t *testing.T) {
 		}
 		t.Errorf("the caller has added over %d bytes to the log", refusalBurstBytes)
 	})
+}
+
+func TestUnmatchedStepsAndRetriesAreCharged(t *testing.T) {
+	const previousIndex = 10
+	removal := &pb.Write{Operation: &pb.Write_RemoveMember{RemoveMember: &pb.RemoveMemberRequest{Group: "team", Subject: "alice"}}}
+	precondition := &pb.Precondition{Group: "team", Subject: "alice", Absent: true}
+	atomic, _ := writekind.NewAtomicWrite(&pb.BatchWriteRequest{
+		Atomic: true, Writes: []*pb.Write{removal, removal}, Preconditions: []*pb.Precondition{precondition},
+	})
+	newResult := func(index uint64, isMatched bool) *pb.WriteResult {
+		return &pb.WriteResult{Index: index, Removal: &pb.Removal{Matched: isMatched}}
+	}
+	newAtomicResult := func(index uint64, isFirstMatched, isSecondMatched bool) *pb.WriteResult {
+		return &pb.WriteResult{Index: index, Results: []*pb.WriteResult{newResult(index, isFirstMatched), newResult(index, isSecondMatched)}}
+	}
+	unmatchedBytes := removal.SizeVT() + outcomeBytes
+	for name, test := range map[string]struct {
+		write    *pb.Write
+		result   *pb.WriteResult
+		expected int
+	}{
+		"first attempt":      {removal, newResult(previousIndex+1, true), 0},
+		"retry":              {removal, newResult(previousIndex, true), removal.SizeVT()},
+		"matched steps":      {atomic, newAtomicResult(previousIndex+1, true, true), 0},
+		"one unmatched step": {atomic, newAtomicResult(previousIndex+1, true, false), unmatchedBytes},
+		"unmatched steps":    {atomic, newAtomicResult(previousIndex+1, false, false), 2*unmatchedBytes + precondition.SizeVT()},
+		"atomic retry":       {atomic, newAtomicResult(previousIndex, true, true), atomic.SizeVT()},
+	} {
+		testutil.RequireEqual(t, name, countRefusedBytes([]*pb.Write{test.write}, []*pb.WriteResult{test.result}, previousIndex), test.expected)
+	}
 }

@@ -21,6 +21,7 @@ func (e *Context) RunAtomically(runSteps func(*Context) *apierror.Error) (refusa
 	e.RunTrial(func(t *tables.Transaction) {
 		trial := *e
 		trial.Transaction, trial.AtomicPass, trial.records, trial.call = t, TrialPass, nil, nil
+		trial.TrialGroupCounts = map[string]int{}
 		refusal = runSteps(&trial)
 	})
 	if refusal != nil {

@@ -23,6 +23,8 @@ type Context struct {
 	ProposalFormat migration.Format
 	// AtomicPass is NoAtomicPass outside an atomic write.
 	AtomicPass AtomicPass
+	// TrialGroupCounts has, by member, the groups that the steps of a TrialPass have added, which the check index lacks.
+	TrialGroupCounts map[string]int
 	// position counts the entry's writes, and their additional records, from 1. Position 0 stands for the entry itself.
 	position int
 	// expansionStepCount is the entry's use of MaxExpansionStepCount.

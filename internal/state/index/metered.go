@@ -91,6 +91,14 @@ func (m Metered) CheckMembership(member, group string, at model.Horizon) *apierr
 	return nestingSearch{&r}.checkMembership(member, group)
 }
 
+// IsAtGroupLimit reports whether member is directly in model.MaxDirectGroups groups, including addedCount that the index does not have yet.
+func (m Metered) IsAtGroupLimit(member string, addedCount int, at model.Horizon) bool {
+	defer m.index.leaveEpoch(m.index.enterEpoch())
+	r := newFloorReader(m.index, at)
+	defer m.countSearch(&r)
+	return nestingSearch{&r}.isAtGroupLimit(r.findName(member), addedCount)
+}
+
 // OpenSnapshot is Index.OpenSnapshot. The snapshot reports each StepsPerSlice as it completes them, also within one search.
 func (m Metered) OpenSnapshot(at model.Horizon, interval model.Interval) *Snapshot {
 	snapshot := m.index.OpenSnapshot(at, interval)

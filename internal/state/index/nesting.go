@@ -94,7 +94,7 @@ func (s nestingSearch) lowerTreeBound(tree reference, height int) (bound int) {
 func (s nestingSearch) checkMembership(member, group string) *apierror.Error {
 	memberRef, groupRef := s.findName(member), s.findName(model.GetGroupKey(group))
 	memberName, isGroup := model.ParseGroupKey(member)
-	if !s.hasLiveLink(s.findMemberships(memberRef, groupRef)) && s.isAtGroupLimit(memberRef) {
+	if !s.hasLiveLink(s.findMemberships(memberRef, groupRef)) && s.isAtGroupLimit(memberRef, 0) {
 		return apierror.NewForField(apierror.LimitExceeded, "group",
 			"%s is already a direct member of %d groups, which is the limit", model.Quote(memberName), model.MaxDirectGroups)
 	}
@@ -145,9 +145,10 @@ func (s nestingSearch) measureDepth(group reference, states *groupStates) uint8 
 	return depth
 }
 
-func (s nestingSearch) isAtGroupLimit(member reference) bool {
-	groupCount := 0
-	if member != 0 && s.arena.getName(member).edges.getLength(s.arena) >= model.MaxDirectGroups {
+// isAtGroupLimit counts addedCount groups that the index does not have yet.
+func (s nestingSearch) isAtGroupLimit(member reference, addedCount int) bool {
+	groupCount := addedCount
+	if member != 0 && s.arena.getName(member).edges.getLength(s.arena)+addedCount >= model.MaxDirectGroups {
 		s.walkLiveEdges(&s.arena.getName(member).edges, func(*edge, rank) bool {
 			groupCount++
 			return true

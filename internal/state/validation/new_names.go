@@ -11,7 +11,7 @@ import (
 	"polaris.example/grantd/internal/state/entity"
 )
 
-// ValidateNewNames refuses a write that would give authority to a name with a typing error that is hard to see,
+// ValidateNewNames refuses a write that would give authority to, or deny, a name with a typing error that is hard to see,
 // and that no check would match. Earlier releases stored such names, so Apply, checks and removals accept them.
 func ValidateNewNames(write *pb.Write) *apierror.Error {
 	switch op := write.GetOperation().(type) {
@@ -38,6 +38,15 @@ func ValidateNewNames(write *pb.Write) *apierror.Error {
 	case *pb.Write_PutActionSet:
 		return cmp.Or(validateListable("name", op.PutActionSet.GetName()),
 			validateElements("actions", op.PutActionSet.GetActions(), validateListable))
+	case *pb.Write_PutDenyRule:
+		return cmp.Or(ValidateUnpadded("name", op.PutDenyRule.GetName()), validateScopeNames("", op.PutDenyRule))
+	case *pb.Write_PutCondition:
+		return ValidateUnpadded("name", op.PutCondition.GetName())
+	case *pb.Write_SetQuota:
+		if op.SetQuota.GetClearLimit() {
+			return nil
+		}
+		return ValidateUnpadded("subject", op.SetQuota.GetSubject())
 	default:
 		return nil
 	}

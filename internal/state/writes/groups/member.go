@@ -116,7 +116,26 @@ func CheckMember(e *execution.Context, request *pb.AddMemberRequest) *apierror.E
 			"%s already has the limit of %d memberships of group %s; renew one", entity.QuoteGrantee(member), maxParallelMembershipCount,
 			model.Quote(request.Group))
 	}
-	return e.Graph.CheckMembership(member, request.Group, horizon)
+	if refusal := e.Graph.CheckMembership(member, request.Group, horizon); refusal != nil {
+		return refusal
+	}
+	return countTrialGroup(e, member, request.Group)
+}
+
+// countTrialGroup applies the limit on the groups of member to the sum of the steps of an atomic write, which name distinct groups.
+func countTrialGroup(e *execution.Context, member, group string) *apierror.Error {
+	horizon := e.Summary.GetHorizon()
+	if e.AtomicPass != execution.TrialPass || !e.HasRule(migration.AtomicWritesCountOwnGroups) ||
+		len(e.Graph.ListMemberships(member, group, horizon)) > 0 {
+		return nil
+	}
+	if addedCount := e.TrialGroupCounts[member]; addedCount > 0 && e.Graph.IsAtGroupLimit(member, addedCount, horizon) {
+		return apierror.NewForField(apierror.LimitExceeded, validation.GroupField,
+			"with the earlier writes of the batch, %s is a direct member of %d groups, which is the limit",
+			entity.QuoteGrantee(member), model.MaxDirectGroups)
+	}
+	e.TrialGroupCounts[member]++
+	return nil
 }
 
 type removeMemberOperation struct{ *pb.RemoveMemberRequest }
