@@ -1,6 +1,9 @@
 package codec
 
-import "polaris.example/grantd/internal/model/apierror"
+import (
+	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/model/apierror"
+)
 
 // A value of a few encoded bytes takes this much memory once it is decoded, without its text.
 const (
@@ -8,6 +11,8 @@ const (
 	decodedMessageBytes, decodedObjectBytes = 336, 320
 	// decodedJSONValueBytes covers a google.protobuf.Value, and decodedItemBytes a string or a number in a list that has grown by appending.
 	decodedJSONValueBytes, decodedItemBytes = 112, 40
+	// maxDecodedContextBytes exceeds the decoded size of any valid context, in which a value has at least 4 bytes as protobuf.
+	maxDecodedContextBytes = model.MaxContextBytes / 4 * (decodedObjectBytes + 2*decodedJSONValueBytes + decodedItemBytes)
 	// maxDecodedBytes limits their sum for one request.
 	maxDecodedBytes = 128 << 20
 )
@@ -24,6 +29,31 @@ func (r MemoryReserver) reserveDecodedBytes(byteCount int) *apierror.Error {
 		return nil
 	}
 	return r(byteCount)
+}
+
+// contextMeter follows the decoded size of each context in a JSON request, so that an excessive one is not decoded at all.
+// A context whose name has an escape sequence is charged like any other value.
+type contextMeter struct {
+	// depth is that of the open context, or 0. startBytes is the request's decoded size before it.
+	depth, startBytes int
+}
+
+// openValue follows the start of an object or a list, whose level is depth. name is the last string before it.
+func (m *contextMeter) openValue(name []byte, depth, decodedBytes int) {
+	if m.depth == 0 && string(name) == "context" {
+		m.depth, m.startBytes = depth, decodedBytes
+	}
+}
+
+func (m *contextMeter) closeValue(depth, decodedBytes int) *apierror.Error {
+	if depth != m.depth || depth == 0 {
+		return nil
+	}
+	if m.depth = 0; decodedBytes-m.startBytes > maxDecodedContextBytes {
+		return apierror.NewForField(apierror.LimitExceeded, "context",
+			"has more values than fit into the limit of %d bytes", model.MaxContextBytes)
+	}
+	return nil
 }
 
 // WithReserver implements Format.

@@ -1,6 +1,8 @@
 package codec
 
 import (
+	"bytes"
+	"encoding/json"
 	"runtime"
 	"strings"
 	"testing"
@@ -142,6 +144,7 @@ func TestExpansiveRequestsAreRefusedBeforeTheyAreDecoded(t *testing.T) {
 		text    string
 	}{
 		"nested objects": {JSON{}, []byte(batch), &pb.BatchCheckRequest{}, "bytes of memory"},
+		"one context":    {JSON{}, []byte(`{"context":{"a":[` + strings.Repeat("{},", 2000) + "{}]}}"), &pb.CheckRequest{}, "4096 bytes"},
 		"nested lists":   {Protobuf{}, deepCheck, &pb.CheckRequest{}, "levels"},
 	} {
 		failure := test.format.Decode(test.data, test.message)
@@ -149,5 +152,19 @@ func TestExpansiveRequestsAreRefusedBeforeTheyAreDecoded(t *testing.T) {
 			proto.Size(test.message) > 0 {
 			t.Errorf("%s: got %v after decoding %d bytes, expected LIMIT_EXCEEDED with %q", name, failure, proto.Size(test.message), test.text)
 		}
+	}
+}
+
+func TestJSONOfABatchOfResultsIsThatOfTheLibrary(t *testing.T) {
+	results := []*pb.WriteResult{{Index: 1, Grant: &pb.Grant{Subject: `"<a>`}}, {Error: &pb.Error{Reason: "R"}}, nil}
+	for count := range len(results) + 1 {
+		batch := &pb.BatchWriteResponse{Results: results[:count]}
+		actual, err := JSON{}.Append([]byte("prefix"), batch)
+		testutil.RequireNoError(t, err)
+		encoded, err := protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}.Marshal(batch)
+		testutil.RequireNoError(t, err)
+		expected := bytes.NewBufferString("prefix")
+		testutil.RequireNoError(t, json.Compact(expected, encoded))
+		testutil.RequireEqual(t, "the JSON", string(actual), expected.String())
 	}
 }

@@ -51,7 +51,10 @@ func (j JSON) Decode(data []byte, message proto.Message) *apierror.Error {
 
 // Append implements Format. It removes the white space that protojson varies
 // between builds, so that every replica answers a retry with the same bytes.
-func (JSON) Append(buffer []byte, message proto.Message) ([]byte, error) {
+func (j JSON) Append(buffer []byte, message proto.Message) ([]byte, error) {
+	if batch, isBatch := message.(*pb.BatchWriteResponse); isBatch {
+		return j.appendResults(buffer, batch)
+	}
 	encoded, err := audit.MarshalJSON(protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}, message)
 	if err != nil {
 		return buffer, err
@@ -59,6 +62,20 @@ func (JSON) Append(buffer []byte, message proto.Message) ([]byte, error) {
 	output := bytes.NewBuffer(buffer)
 	err = json.Compact(output, encoded)
 	return output.Bytes(), err
+}
+
+// appendResults encodes one result at a time, because protojson allocates several times the size of what it encodes.
+func (j JSON) appendResults(buffer []byte, batch *pb.BatchWriteResponse) (_ []byte, err error) {
+	buffer = append(slices.Grow(buffer, 2*batch.SizeVT()), `{"results":[`...)
+	for index, result := range batch.GetResults() {
+		if index > 0 {
+			buffer = append(buffer, ',')
+		}
+		if buffer, err = j.Append(buffer, result); err != nil {
+			return buffer, err
+		}
+	}
+	return append(buffer, "]}"...), nil
 }
 
 // validateJSONSize enforces the limits on items and nesting in one pass without
@@ -69,7 +86,8 @@ func validateJSONSize(data []byte, message proto.Message, reserver MemoryReserve
 		objectBytes, valueBytes = decodedMessageBytes, decodedItemBytes
 	}
 	var commaCounts [maxJSONDepth + 1]int
-	var topLevelField []byte
+	var topLevelField, lastString []byte
+	var contexts contextMeter
 	depth, valueCount, decodedBytes := 0, 0, 0
 	for offset := 0; offset < len(data); offset++ {
 		switch data[offset] {
@@ -80,14 +98,15 @@ func validateJSONSize(data []byte, message proto.Message, reserver MemoryReserve
 					offset++
 				}
 			}
-			if depth == 1 && offset < len(data) {
-				topLevelField = data[start:offset]
+			if lastString = data[start:min(offset, len(data))]; depth == 1 && offset < len(data) {
+				topLevelField = lastString
 			}
 		case '{', '[':
 			if depth++; depth > maxJSONDepth {
 				return apierror.NewForField(apierror.LimitExceeded, bodyField, "exceeds the nesting limit of %d levels", maxJSONDepth)
 			}
 			commaCounts[depth] = 0
+			contexts.openValue(lastString, depth, decodedBytes)
 			// No comma precedes the first element.
 			if decodedBytes += valueBytes; data[offset] == '{' {
 				decodedBytes += objectBytes
@@ -95,6 +114,9 @@ func validateJSONSize(data []byte, message proto.Message, reserver MemoryReserve
 				decodedBytes += decodedItemBytes
 			}
 		case '}', ']':
+			if err := contexts.closeValue(depth, decodedBytes); err != nil {
+				return err
+			}
 			depth = max(depth-1, 0)
 		case ',':
 			if commaCounts[depth]++; depth == 2 && commaCounts[depth] >= MaxBatchItems {
@@ -103,7 +125,7 @@ func validateJSONSize(data []byte, message proto.Message, reserver MemoryReserve
 			if valueCount++; valueCount > maxValueCount {
 				return newValueLimitError()
 			}
-			decodedBytes += valueBytes
+			lastString, decodedBytes = nil, decodedBytes+valueBytes
 		}
 	}
 	return reserver.reserveDecodedBytes(decodedBytes)
