@@ -53,6 +53,10 @@ func (d *recoveryDriver) getFenceReport(local recovery.Local) (recovery.Report, 
 	if coldStart := d.recovery.GetReport(local); coldStart.Phase == recovery.PhaseColdStart {
 		return coldStart, true
 	}
+	if stalled := d.recovery.ListStalledVoters(local); len(stalled) > 0 {
+		report.WaitingFor += "; syncs hang at " + strings.Join(stalled, ", ")
+		report.OperatorAction += " Repair each disk that hangs."
+	}
 	// With fewer current voters, a confirmation would succeed without an effect.
 	if !d.node.member.isCheckReplica() && d.recovery.HasCurrentMajority(local) {
 		report.OperatorAction += " If you cannot, and no machine was restored from a snapshot, run `grantd recover confirm-disks`."

@@ -62,6 +62,9 @@ func (l *leadership) evaluateHandover() {
 	for _, other := range l.member.Membership.Members {
 		if other.Role == wire.Member_VOTER && other.RaftId != l.member.RaftID && l.consensus.IsCaughtUp(other.RaftId, requiredIndex) {
 			leader.Candidates = append(leader.Candidates, other)
+			if l.consensus.GetAcknowledgedIndexes()[other.RaftId] > leader.ReleasedIndex {
+				leader.UnreleasedHolders = append(leader.UnreleasedHolders, other)
+			}
 		}
 	}
 	l.member.syncLeases.FilterSuccessors(&leader)

@@ -1,8 +1,11 @@
-# A leader that hears a hung voter keeps its leadership (open)
+# A leader that heard a hung voter kept its leadership
 
 - **Found by** seed 2,042,003,002, with five voters.
-- **Symptom.** The leader b1 could send to a2 and b2, but did not hear them. The disk of c1 hung, and two more directions of its links were cut. Writes failed with `NO_QUORUM`
-  for the remaining 8 s of the run, although a1, a2 and b2 were healthy and connected. That breaks promise A. No answer was wrong.
-- **Cause.** This is from the trace, and not confirmed in the code. The leader hears a1 and c1, which is a quorum for Raft's check, but c1 stores nothing. a2 and b2 get the leader's heartbeats, so they do not campaign.
-- **Why it is open.** It was found too shortly before the release to run the seeds on a changed election rule.
-- **Test.** `TestKnownIssueLeaderThatHearsAHungVoterAndOneOtherStopsWrites`.
+- **Symptom.** The leader could send to two voters, but did not hear them. The disk of c1 hung, and two more directions of its links were cut. Writes failed with `NO_QUORUM`
+  without end, although three voters were healthy and connected. That breaks promise A. No answer was wrong.
+- **Cause.** The leader heard a1 and c1, which is a quorum for Raft's check, but c1 stored nothing. The other two got its heartbeats, so they did not campaign.
+  A handover to a1 would have helped. But the stalled log left a1 without a confirmed round, so it reported the leader cost of an ineligible voter.
+- **Fix.** If no entry is released for 1 s, the leader hands over to a voter that has stored an unreleased entry and lacks fewer links, whatever its cost. A connected healthy quorum always has such a voter.
+  Each such handover reduces the leader's missing links, so slow disks cause no series of them. A leader that simply stepped down after 1 s would never commit on disks that are all slow.
+  A first guess blamed the filter of the sync leases, whose removal changed nothing.
+- **Tests.** `TestLeaderThatHearsAHungVoterAndOneOtherHandsOver`, with a mutant, and `TestLeaderOfSixThatNeedsAHungVoterHandsOver`. The seed passes.

@@ -4,6 +4,18 @@ package mutants
 
 var electionMutants = []mutant{
 	{
+		name:            "voter with a stalled disk answers heartbeats",
+		edits:           []edit{{"protocol/consensus/messages.go", "MsgHeartbeatResp && r.diskWork.IsStalled()", "MsgHeartbeatResp && false"}},
+		scenario:        "TestHungDiskBlocksNoRejoinOfARebootedSite",
+		expectedFailure: "the revoke failed",
+	},
+	{
+		name:            "stalled leader relies on the leader costs",
+		edits:           []edit{{"protocol/election/handover.go", "isStalled && holder != nil", "false"}},
+		scenario:        "TestLeaderThatHearsAHungVoterAndOneOtherHandsOver",
+		expectedFailure: "the revoke failed",
+	},
+	{
 		name:            "a pre-vote counts as a message from the leader",
 		edits:           []edit{{"protocol/consensus/messages.go", " && message.GetType() != raftpb.MsgPreVote", ""}},
 		scenario:        "TestPreVotesOfAFormerLeaderPostponeNoColdStart",

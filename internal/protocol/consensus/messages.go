@@ -80,6 +80,10 @@ func (r *Raft) sendRaftMessage(message *raftpb.Message) {
 		r.stepRaft(message)
 		return
 	}
+	// A leader whose quorum needs a stalled disk must fail Raft's quorum check, because no cold start begins while it leads.
+	if message.GetType() == raftpb.MsgHeartbeatResp && r.diskWork.IsStalled() {
+		return
+	}
 	r.earlyCommits.ObserveSent(message)
 	r.copyToPartner(message)
 	if r.omitForEarlyCommit(message) {

@@ -38,6 +38,8 @@ type LeaderState struct {
 	NeedsPin bool
 	// Candidates are the other voters that keep up with the log.
 	Candidates []*wire.Member
+	// UnreleasedHolders are the other voters that have stored an entry after ReleasedIndex.
+	UnreleasedHolders []*wire.Member
 }
 
 func (s LeaderState) isLagging() bool { return !s.HasQuorum || s.IsSlow }
@@ -78,10 +80,14 @@ func (h *Handover) SelectSuccessor(cluster Cluster, leader LeaderState) (success
 		successor, cost = h.findBestCandidate(cluster, leader.Candidates, false)
 	}
 	ownCost := cluster.GetLeaderCost(!leader.isLagging())
-	if successor == nil || cost+placementMargin >= ownCost {
-		h.wellPlacedAt = cluster.Now
-	}
 	isStalled := h.releasedIndex != 0 && cluster.Now-h.releasedAt >= stallTimeout+2*cluster.ExtraDelay
+	if successor == nil || cost+placementMargin >= ownCost {
+		if holder := findBetterLinkedVoter(cluster, leader.UnreleasedHolders); isStalled && holder != nil {
+			successor = holder
+		} else {
+			h.wellPlacedAt = cluster.Now
+		}
+	}
 	cause = h.getCause(cluster, leader, isStalled || compareConnectivity(cost, ownCost) < 0, hasSuccessorWithClock)
 	if cause == "" || successor == nil {
 		return nil, ""
@@ -115,6 +121,23 @@ func (h *Handover) getCause(cluster Cluster, leader LeaderState, isUrgent, hasSu
 	default:
 		return "placement"
 	}
+}
+
+// findBetterLinkedVoter returns the one of voters that lacks the fewest links, or nil unless that is fewer than this replica lacks.
+// It ignores their leader costs, because a stalled log can leave every voter without a quorum, and so ineligible.
+func findBetterLinkedVoter(cluster Cluster, voters []*wire.Member) (best *wire.Member) {
+	if len(voters) == 0 {
+		return nil
+	}
+	minUnlinkedCount := len(cluster.ListUnlinkedVoters())
+	for _, member := range voters {
+		peer := cluster.Peers.GetPeer(member.Node)
+		isAnswering := peers.IsRecent(peer.RepliedAt, cluster.Now, successorTimeout) && peer.HasRecentRequest(cluster.Now)
+		if member.RaftId == peer.RaftID && isAnswering && len(peer.UnlinkedVoters) < minUnlinkedCount {
+			best, minUnlinkedCount = member, len(peer.UnlinkedVoters)
+		}
+	}
+	return best
 }
 
 // findBestCandidate returns the best-placed candidate, or nil.

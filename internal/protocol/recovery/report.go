@@ -88,15 +88,13 @@ func (m *Machine) GetNonvoterReport(local Local) Report {
 func (m *Machine) GetReport(local Local) Report {
 	voters := membership.ListVoterNames(local.Nodes)
 	voterCount, quorumSize := SpellCount(len(voters)), SpellCount(local.getMemberModel().GetQuorumSize())
-	var silent, stalled, lost []string
+	var silent, lost []string
 	for _, voter := range voters {
 		if m.getFreshStatus(voter) == nil {
 			silent = append(silent, voter)
-		} else if m.getFreshStatus(voter).DiskStalled {
-			stalled = append(stalled, voter)
 		}
 	}
-	statuses := m.getAllStatuses(voters)
+	statuses, stalled := m.getAllStatuses(voters), m.ListStalledVoters(local)
 	for _, position := range listLostDisks(statuses) {
 		lost = append(lost, voters[position])
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/protocol/membership"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -48,6 +49,12 @@ func hasStalledSinceOffer(statuses []*wire.RecoveryStatus, offers []*wire.Offer)
 	return slices.ContainsFunc(statuses, func(status *wire.RecoveryStatus) bool {
 		return status.DiskStalled && !findOffer(offers, status.RaftId).GetDiskStalled()
 	})
+}
+
+// ListStalledVoters returns the names of the voters that report a stalled disk.
+func (m *Machine) ListStalledVoters(local Local) []string {
+	isWorking := func(voter string) bool { return !m.getFreshStatus(voter).GetDiskStalled() }
+	return slices.DeleteFunc(membership.ListVoterNames(local.Nodes), isWorking)
 }
 
 // canOfferStalledDisk reports whether this replica takes part in a cold start although an action of its disk may not complete.
