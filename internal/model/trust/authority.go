@@ -48,7 +48,7 @@ func RetireAuthority(next *pb.TrustRecord, keyFingerprint []byte) {
 }
 
 // setVoterAuthorities records that the CA file of voter has exactly the authorities of keyFingerprints.
-func setVoterAuthorities(next *pb.TrustRecord, voter string, keyFingerprints [][]byte) {
+func setVoterAuthorities(next *pb.TrustRecord, voter string, keyFingerprints [][]byte, keepsRemovals bool) {
 	for _, keyFingerprint := range keyFingerprints {
 		findOrAddAuthority(next, keyFingerprint)
 	}
@@ -60,7 +60,7 @@ func setVoterAuthorities(next *pb.TrustRecord, voter string, keyFingerprints [][
 	}
 	for _, authority := range next.Authorities {
 		if authority.State != pb.TrustRecord_Authority_RETIRED {
-			countVote(authority, voters, voter, ContainsKey(keyFingerprints, authority.KeyFingerprint))
+			countVote(authority, voters, voter, ContainsKey(keyFingerprints, authority.KeyFingerprint), keepsRemovals)
 		}
 	}
 	evictRefusedAuthorities(next)
@@ -69,7 +69,7 @@ func setVoterAuthorities(next *pb.TrustRecord, voter string, keyFingerprints [][
 // countVote changes the state of authority once a majority of voters agrees. It then discards the opposing votes,
 // because a voter that was down must not later form a majority with restored ones by a vote from before the change.
 // For the same reason, a voter counts toward trusting a removed authority again only after its file has lacked that authority.
-func countVote(authority *pb.TrustRecord_Authority, voters []string, voter string, isListed bool) {
+func countVote(authority *pb.TrustRecord_Authority, voters []string, voter string, isListed, keepsRemovals bool) {
 	wasListed := slices.Contains(authority.ListedBy, voter) || slices.Contains(authority.RemovedBy, voter)
 	// setVote also drops the names of another cluster, from whose backup this one was restored.
 	setVote := func(votes []string, hasVote bool) []string {
@@ -82,7 +82,10 @@ func countVote(authority *pb.TrustRecord_Authority, voters []string, voter strin
 	}
 	majority := len(voters)/2 + 1
 	if authority.State == pb.TrustRecord_Authority_REMOVED {
-		if authority.RemovedBy = setVote(authority.RemovedBy, wasListed || !isListed); len(authority.RemovedBy) < majority {
+		// A promotion leaves fewer removals than a majority too, but only with the names of this cluster.
+		isOtherName := func(name string) bool { return !slices.Contains(voters, name) }
+		mayBeRestored := !keepsRemovals || slices.ContainsFunc(authority.RemovedBy, isOtherName)
+		if authority.RemovedBy = setVote(authority.RemovedBy, wasListed || !isListed); mayBeRestored && len(authority.RemovedBy) < majority {
 			// Another cluster removed the authority, so none of these voters has a file from before that.
 			authority.RemovedBy = slices.Clone(voters)
 		}

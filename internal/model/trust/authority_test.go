@@ -22,7 +22,7 @@ func TestStateOfAnAuthorityFollowsTheMajorityOfVoters(t *testing.T) {
 	const trusted, removed = pb.TrustRecord_Authority_TRUSTED, pb.TrustRecord_Authority_REMOVED
 	for name, test := range map[string]struct {
 		voterCount int
-		// reports has +NODE for a file with the authority, and -NODE for one without it.
+		// reports has +NODE for a file with the authority, and -NODE for one without it. "promote" makes r a voter, and "restore" renames the voters.
 		reports  string
 		expected pb.TrustRecord_Authority_State
 	}{
@@ -35,15 +35,28 @@ func TestStateOfAnAuthorityFollowsTheMajorityOfVoters(t *testing.T) {
 		"a majority adds it again":                       {5, "+1 +2 +3 -1 -2 -3 +3 +4 +5", trusted},
 		"three of six voters remove it":                  {6, "+1 +2 +3 +4 +5 +6 -1 -2 -3", trusted},
 		"three of six voters add it again":               {6, "+1 +2 +3 +4 +5 +6 -1 -2 -3 -4 +1 +2 +3", removed},
+		"a promotion follows its removal":                {5, "+1 +2 +3 +4 +5 -1 -2 -3 promote +r +4 +5 +1 +2 +3", removed},
+		"four add it again after a promotion":            {5, "+1 +2 +3 +4 +5 -1 -2 -3 promote +r -r +1 +2 +3 +r", trusted},
+		"a restored cluster with other names lists it":   {5, "+1 +2 +3 +4 +5 -1 -2 -3 restore +x1 +x4 +x5", trusted},
 	} {
 		record, key := newRecord(test.voterCount), []byte("partner")
 		for step := range strings.FieldsSeq(test.reports) {
+			if step == "promote" {
+				FindNode(record, "r").Voter = true
+				continue
+			}
+			if step == "restore" {
+				for _, node := range record.Nodes {
+					node.Name = "x" + node.Name
+				}
+				continue
+			}
 			report := &pb.ReportNodeKeysRequest{Node: step[1:]}
 			if step[0] == '+' {
 				report.AuthorityKeys = [][]byte{key}
 			}
-			ApplyReport(record, report)
-			testutil.RequireEqual(t, name+": a repeated report changes the record", ApplyReport(record, report), false)
+			ApplyReport(record, report, true)
+			testutil.RequireEqual(t, name+": a repeated report changes the record", ApplyReport(record, report, true), false)
 		}
 		testutil.RequireEqual(t, name, FindAuthority(record, key).GetState(), test.expected)
 	}
@@ -53,7 +66,7 @@ func TestRecordStaysBoundedUnderShortLivedKeys(t *testing.T) {
 	record := newRecord(1)
 	for index := range 2 * maxRefusedAuthorityCount {
 		key := fmt.Append(nil, index)
-		ApplyReport(record, &pb.ReportNodeKeysRequest{Node: "1", ServerKey: key, AuthorityKeys: [][]byte{[]byte("own"), key}})
+		ApplyReport(record, &pb.ReportNodeKeysRequest{Node: "1", ServerKey: key, AuthorityKeys: [][]byte{[]byte("own"), key}}, true)
 	}
 	testutil.RequireEqual(t, "the authority count", len(record.Authorities), maxRefusedAuthorityCount+2)
 	testutil.RequireEqual(t, "the server key count", len(FindMachine(record, "1").ServerKeys), maxServerKeyCount)

@@ -125,11 +125,12 @@ func SetNodes(next *pb.TrustRecord, nodes []*pb.Node, floor model.Time) {
 }
 
 // ApplyReport records the keys that a node has found in its files. It reports whether that has changed next.
-func ApplyReport(next *pb.TrustRecord, report *pb.ReportNodeKeysRequest) (isChanged bool) {
+// keepsRemovals is whether the cluster format has the rule PromotionKeepsAuthorityRemovals.
+func ApplyReport(next *pb.TrustRecord, report *pb.ReportNodeKeysRequest, keepsRemovals bool) (isChanged bool) {
 	previous := proto.CloneOf(next)
 	AddServerKey(next, report.GetNode(), report.GetServerKey())
 	if FindNode(next, report.GetNode()).GetVoter() {
-		setVoterAuthorities(next, report.GetNode(), report.GetAuthorityKeys())
+		setVoterAuthorities(next, report.GetNode(), report.GetAuthorityKeys(), keepsRemovals)
 	}
 	return !proto.Equal(previous, next)
 }

@@ -35,7 +35,8 @@ func (r *keyReporter) reportKeys(ctx context.Context) *apierror.Error {
 		Node: node, ExpectedGeneration: summary.Trust.Generation,
 		ServerKey: keys.ServerKey, AuthorityKeys: limitAuthorityKeys(summary.Trust, keys.AuthorityKeys),
 	}
-	if trust.FindNode(summary.Trust, node) == nil || !trust.ApplyReport(trust.BeginGeneration(summary.Trust), report) {
+	keepsRemovals := summary.HasRule(migration.PromotionKeepsAuthorityRemovals)
+	if trust.FindNode(summary.Trust, node) == nil || !trust.ApplyReport(trust.BeginGeneration(summary.Trust), report, keepsRemovals) {
 		r.record, r.keys = summary.Trust, keys
 		return nil
 	}

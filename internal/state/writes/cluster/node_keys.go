@@ -8,6 +8,7 @@ import (
 	"polaris.example/grantd/internal/model/trust"
 	"polaris.example/grantd/internal/state/access"
 	"polaris.example/grantd/internal/state/execution"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/validation"
 )
 
@@ -34,7 +35,8 @@ func (o reportNodeKeysOperation) ExecuteWrite(e *execution.Context) *apierror.Er
 		return apierror.NewForField(apierror.FailedPrecondition, expectedGenerationField,
 			"is %d, but generation %d gave the name %q to another machine", o.ExpectedGeneration, admitted, o.Node)
 	}
-	if next := trust.BeginGeneration(record); trust.ApplyReport(next, o.ReportNodeKeysRequest) {
+	keepsRemovals := e.Summary.HasRule(migration.PromotionKeepsAuthorityRemovals)
+	if next := trust.BeginGeneration(record); trust.ApplyReport(next, o.ReportNodeKeysRequest, keepsRemovals) {
 		e.Cluster.PutTrustRecord(next)
 	}
 	return nil

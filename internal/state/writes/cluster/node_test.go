@@ -12,6 +12,7 @@ import (
 	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/statetest"
 	"polaris.example/grantd/internal/state/writes/cluster"
+	"polaris.example/grantd/internal/storage/memorykv"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -206,6 +207,35 @@ func TestRemovedAuthorityIsRefusedUntilAMajorityHasItAgain(t *testing.T) {
 	f.ExpectWriteBy(statetest.NewIssuedCaller("admin", "partner", "root"), f.NewGrant("x", time.Hour), statetest.Succeeded)
 	reportAuthorities("b1", partner.IssuerKeyFingerprints...)
 	f.ExpectWriteBy(partner, f.NewGrant("x", time.Hour), statetest.Succeeded)
+}
+
+func TestPromotionAddsNoVoteForARemovedAuthority(t *testing.T) {
+	for format, expected := range map[migration.Format]string{
+		migration.Format5: statetest.Succeeded, migration.Format6: apierror.Unauthenticated,
+	} {
+		f, partner := statetest.NewFixture(t), statetest.NewIssuedCaller("admin", "partner")
+		voters, entry := []string{"a1", "a2", "b1", "b2", "c1", "c2"}, statetest.NewFirstEntry()
+		entry.ClusterFormat, entry.ColdStart.Nodes = uint32(format), nil
+		for index, name := range voters {
+			entry.ColdStart.Nodes = append(entry.ColdStart.Nodes, statetest.NewNode(name, name != "c2", byte(index+1)))
+		}
+		f.Store = statetest.OpenStore(t, memorykv.NewVolume())
+		f.ReopenMachine(state.Options{})
+		f.ApplyEntry(entry)
+		reportAuthorities := func(reporters []string, keys ...[]byte) {
+			for _, voter := range reporters {
+				write := f.ParseWrite(`report_node_keys {node: %q server_key: "%032s"}`, voter, voter)
+				write.GetReportNodeKeys().AuthorityKeys = keys
+				f.ExpectWrite("admin", write, statetest.Succeeded)
+			}
+		}
+		reportAuthorities(voters, partner.IssuerKeyFingerprints...)
+		reportAuthorities(voters[:3])
+		f.ExpectWrite("admin", f.NewPutNode(statetest.NewNode("c2", true, 6)), statetest.Succeeded)
+		// The voter b1 is restored with its old file.
+		reportAuthorities(voters[2:], partner.IssuerKeyFingerprints...)
+		f.ExpectWriteBy(partner, f.NewGrant("x", time.Hour), expected)
+	}
 }
 
 func TestReportOfAReplacedMachineIsRefused(t *testing.T) {
