@@ -173,7 +173,8 @@ command covers all nodes. After a large step ahead of the witnesses, it must
 precede "grantd recover accept-time".
 
 A new cluster needs it once, because its disks equal those of a cluster that was
-provisioned again. Never let provisioning run the command on every start.
+provisioned again. The command records that in --directory, and then refuses to
+found an empty cluster a second time.
 
 A false confirmation revives revoked grants. If a snapshot was restored, or you
 cannot tell, start all voters, and run "grantd recover accept-data-loss" if

@@ -37,6 +37,7 @@ type fakeReplica struct {
 	// refusesWrites fails PutNode after it has recorded the entry.
 	refusesWrites atomic.Bool
 	refusesStatus atomic.Bool
+	isConfirmed   atomic.Bool
 	stagedNode    atomic.Pointer[pb.Node]
 	expectedNode  atomic.Pointer[pb.Node]
 	// expectedGeneration and serverKeys are those of the latest request.
@@ -51,6 +52,11 @@ func (r *fakeReplica) StageNode(_ context.Context, request *pb.StageNodeRequest)
 	r.recordChange(request.GetExpectedGeneration(), request.GetServerKeys())
 	r.stagedNodesByKey.Store(string(request.GetReplacedPeerKey()), request.GetNode())
 	return &pb.StageNodeResponse{}, nil
+}
+
+func (r *fakeReplica) ConfirmDisks(context.Context, *pb.ConfirmDisksRequest) (*pb.ConfirmDisksResponse, error) {
+	r.isConfirmed.Store(true)
+	return &pb.ConfirmDisksResponse{}, nil
 }
 
 func (r *fakeReplica) WhoAmI(context.Context, *pb.WhoAmIRequest) (*pb.WhoAmIResponse, error) {

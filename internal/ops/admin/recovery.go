@@ -69,12 +69,17 @@ func (c *Cluster) copyWithCredentials(credentials config.Credentials) (*Cluster,
 	return &Cluster{Config: clientConfig}, nil
 }
 
-// ConfirmDisks states that no machine was restored. It fails unless a node waits for that.
+// ConfirmDisks states that no machine was restored. It fails unless a node waits for that, and at a second first boot.
 func (c *Cluster) ConfirmDisks(ctx context.Context) error {
 	reports := c.CollectTargetStatuses(ctx)
 	index := slices.IndexFunc(reports, func(report StatusReport) bool { return report.Status.GetDisksUnverified() })
 	if index < 0 {
 		return explainMissingWait(reports)
+	}
+	if slices.ContainsFunc(reports, func(report StatusReport) bool { return report.Status.GetWaitingFor() == recovery.WaitingForFirstBoot }) {
+		if err := c.Files.CheckNotFounded(); err != nil {
+			return err
+		}
 	}
 	// The operator's own certificate may be a recovery certificate of another CA.
 	if sendConsent(ctx, c.Config, c.Targets, (*client.Client).ConfirmDisks) == nil {

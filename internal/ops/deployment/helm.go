@@ -117,7 +117,21 @@ func (d Deployment) exportHelmNode(name string, template *config.Config) (HelmNo
 	return node, nil
 }
 
-// MarkFounded makes ExportHelmValues refuse to found the cluster again. It ignores a client's copy of the description.
+// CheckNotFounded returns an error after MarkFounded. An empty Deployment has no record, and passes.
+func (d Deployment) CheckNotFounded() error {
+	if d == "" {
+		return nil
+	}
+	path := d.joinPath(foundedFileName)
+	if err := checkAbsent(path); !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return fmt.Errorf("no disk has a history, but %s shows that this cluster was already founded, so a confirmation would replace it by "+
+		"an empty one; attach the current disks, or restore a backup; only if the cluster has never served, delete that file and repeat the command",
+		path)
+}
+
+// MarkFounded makes CheckNotFounded fail, and ExportHelmValues refuse to found the cluster again. It ignores a client's copy of the description.
 func (d Deployment) MarkFounded() error {
 	if !d.HasTemplate() {
 		return nil

@@ -39,6 +39,10 @@ const NoAction = "None: this completes automatically."
 // WaitingForQuorum is the WaitingFor of a serving replica whose rounds get no quorum.
 const WaitingForQuorum = "a majority of voters to confirm that this replica is current"
 
+// WaitingForFirstBoot is the WaitingFor of a cold start whose confirmation would found an empty cluster.
+// The admin commands recognize that case by this text, also in the status of an earlier release.
+const WaitingForFirstBoot = "an operator: no disk has a history, so this is the first boot, or all machines were restored to before it"
+
 // FreeSpaceAction is the OperatorAction of a replica whose disk has no space for an image.
 const FreeSpaceAction = "Free space or grow the file system: the replica keeps its old data until the transfer is installed."
 
@@ -153,7 +157,7 @@ func (m *Machine) GetReport(local Local) Report {
 	case awaitsConfirmation(statuses) && isFirstBoot(statuses):
 		return Report{
 			Phase:      PhaseColdStart,
-			WaitingFor: "an operator: no disk has a history, so this is the first boot, or all machines were restored to before it",
+			WaitingFor: WaitingForFirstBoot,
 			OperatorAction: "If this cluster has never served, run `grantd recover confirm-disks`, which founds it empty. " +
 				"Otherwise attach the current disks, or restore a backup.",
 			RecoverySubject: m.GetRecoverySubject(),
