@@ -46,6 +46,18 @@ func TestRequireMajorityWithout(t *testing.T) {
 	}
 }
 
+// The promoted node r3 is still a learner, which answers no round.
+func TestPendingPromotionRaisesNoRequiredMajority(t *testing.T) {
+	status := &pb.GetStatusResponse{Membership: &pb.MembershipStatus{Voters: []string{"a1", "a2", "b1", "b2", "c1"}}}
+	for _, name := range []string{"a1", "a2", "b1", "b2", "c1", "r3"} {
+		node := &pb.Node{Name: name, Voter: true}
+		status.Nodes = append(status.Nodes, &pb.NodeStatus{Node: node, Reachable: name[0] != 'a', RepliesMissing: name == "r3"})
+	}
+	for name, expectedError := range map[string]string{"a1": "", "r3": "", "b1": `voters ["a1" "a2"] are unreachable`} {
+		requireErrorText(t, requireMajorityWithout(&pb.Node{Name: name, Voter: true}, status), expectedError)
+	}
+}
+
 func TestSelectNewestStatus(t *testing.T) {
 	for _, test := range []struct {
 		name string

@@ -63,7 +63,9 @@ func IsOutsideFiveVoters(current *wire.Membership, node string) bool {
 	return len(names) == model.DefaultVoterCount && !slices.Contains(names, node)
 }
 
-// HasVote reports whether node is a voter that no reduction has removed from the membership in status.
+// HasVote reports whether node counts in the quorums of the membership in status. A standby does not, nor does a voter whose
+// promotion is pending. Version 0.4.0 reports no membership, and counts every voter.
 func HasVote(status *pb.GetStatusResponse, node *pb.Node) bool {
-	return node.GetVoter() && !slices.Contains(status.GetMembership().GetStandbyVoters(), node.GetName())
+	current := status.GetMembership()
+	return node.GetVoter() && (current == nil || slices.Contains(current.GetVoters(), node.GetName()))
 }
