@@ -201,7 +201,9 @@ func (n *Node) Tick() {
 		n.member.advanceTimers()
 	}
 	if n.phase != phaseStarting && n.tick%recoveryInterval == 0 {
-		n.driver.recovery.Tick(n.driver.getRecoveryInput())
+		local := n.driver.getRecoveryInput()
+		n.peers.ObserveApplyProgress(n.tick, local.LastIndex)
+		n.driver.recovery.Tick(local)
 	}
 	if n.tick%compactionInterval == 0 {
 		n.startCompaction()

@@ -104,10 +104,13 @@ func getMembershipStatus(n *Node) *pb.MembershipStatus {
 		return nil
 	}
 	spareCount := membership.CountSpareVoters(current, func(voter *wire.Member) bool {
+		peer := n.peers.GetPeer(voter.Node)
+		if peer.IsApplyStalled(n.tick) {
+			return false
+		}
 		if voter.Node == n.config.Node {
 			return n.member != nil && n.member.RaftID == voter.RaftId
 		}
-		peer := n.peers.GetPeer(voter.Node)
 		return peer.RaftID == voter.RaftId && peer.HasRoundTrip(n.tick)
 	})
 	return &pb.MembershipStatus{

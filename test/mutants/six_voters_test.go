@@ -29,10 +29,22 @@ var sixVoterMutants = []mutant{
 	{
 		name: "expansion waits for both voters",
 		edits: []edit{{
-			resizePath, "if slices.ContainsFunc(additions, l.isReady)", "if l.isReady(additions[0]) && l.isReady(additions[len(additions)-1])",
+			resizePath, "if slices.ContainsFunc(additions, l.canJoin)", "if l.canJoin(additions[0]) && l.canJoin(additions[len(additions)-1])",
 		}},
 		scenario:        "TestOneReturningVoterReplacesALostMember",
 		expectedFailure: `c1 is not ready`,
+	},
+	{
+		name:            "expansion relies on the leader's links",
+		edits:           []edit{{resizePath, " && l.keepsMembersServing(additions)", ""}},
+		scenario:        "TestFencedStandbyJoinsNoExpansion",
+		expectedFailure: `expected ALLOWED`,
+	},
+	{
+		name:            "expansion ignores the standby's unapplied entries",
+		edits:           []edit{{resizePath, "GetPeer(addition.Node).AppliedIndex >= l.swapIndex", "GetPeer(addition.Node) != nil"}},
+		scenario:        "TestExpansionWaitsUntilTheStandbyHasAppliedItsBacklog",
+		expectedFailure: `a revoke took`,
 	},
 	{
 		name: "returning voter grants no lease during an expansion",

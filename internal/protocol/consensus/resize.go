@@ -6,6 +6,7 @@ import (
 
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/protocol/clock"
+	"polaris.example/grantd/internal/protocol/election"
 	"polaris.example/grantd/internal/protocol/membership"
 	"polaris.example/grantd/internal/wire"
 )
@@ -31,6 +32,36 @@ func (l *Leader) isResponsive(member *wire.Member) bool {
 // isReady reports whether member can take part in the next commit.
 func (l *Leader) isReady(member *wire.Member) bool {
 	return l.isResponsive(member) && l.IsCaughtUp(member.RaftId, l.swapIndex)
+}
+
+// canJoin reports whether every quorum may depend on addition, which has no vote yet. A release then waits for its apply.
+func (l *Leader) canJoin(addition *wire.Member) bool {
+	return l.isReady(addition) && l.replica.GetCluster().Peers.GetPeer(addition.Node).AppliedIndex >= l.swapIndex
+}
+
+// keepsMembersServing reports whether each voter that has a quorum now would reach a quorum of all voters after the expansion by additions.
+// A fenced standby, which is about to give up its Raft ID, reports the members that it ignores as unlinked.
+func (l *Leader) keepsMembersServing(additions []*wire.Member) bool {
+	cluster, members := l.replica.GetCluster(), l.member.Membership.Members
+	for _, voter := range members {
+		peer := cluster.Peers.GetPeer(voter.Node)
+		if voter.Role != wire.Member_VOTER || !l.isResponsive(voter) || !election.HasReportedQuorum(peer) {
+			continue
+		}
+		linkedCount := 0
+		for _, other := range members {
+			// A learner answers no round, so only its own report shows the link.
+			isLinkedAddition := slices.Contains(additions, other) && l.canJoin(other) &&
+				!slices.Contains(cluster.Peers.GetPeer(other.Node).UnlinkedVoters, voter.Node)
+			if isLinkedAddition || other.Role == wire.Member_VOTER && !slices.Contains(peer.UnlinkedVoters, other.Node) {
+				linkedCount++
+			}
+		}
+		if !model.NewFaultModel(cluster.Nodes).IsQuorum(linkedCount) {
+			return false
+		}
+	}
+	return true
 }
 
 // observeSilence records which voters answer no responsive voter. The leader's own links do not suffice:
@@ -96,7 +127,7 @@ func (l *Leader) reduceMembership() {
 	}
 }
 
-// expandMembership adds all voter nodes that lack a vote, once one of them is ready.
+// expandMembership adds all voter nodes that lack a vote, once one of them can join.
 func (l *Leader) expandMembership() {
 	current := l.member.Membership
 	var additions []*wire.Member
@@ -116,7 +147,8 @@ func (l *Leader) expandMembership() {
 	if l.member.Quorum.GetFaultModel().VoterCount == model.DefaultVoterCount && !l.advancePromotion(additions[0]) {
 		return
 	}
-	if slices.ContainsFunc(additions, l.isReady) && membership.CountSpareVoters(current, l.isReady) >= 0 {
+	hasReadyQuorum := membership.CountSpareVoters(current, l.isReady) >= 0
+	if slices.ContainsFunc(additions, l.canJoin) && hasReadyQuorum && l.keepsMembersServing(additions) {
 		l.proposeChange(membership.EnterExpansion(current, additions))
 	}
 }

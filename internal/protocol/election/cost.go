@@ -58,6 +58,9 @@ func (c Cluster) GetLeaderCost(isEligible bool) time.Duration {
 	return cost + roundTrips[requiredPeerCount] + roundTrips[len(roundTrips)-1]
 }
 
+// HasReportedQuorum reports whether a quorum had confirmed the rounds of peer when it sent its latest leader cost.
+func HasReportedQuorum(peer *peers.Peer) bool { return peer.LeaderCost < ineligibleLeaderCost }
+
 // compareConnectivity orders two leader costs without their round trips.
 func compareConnectivity(a, b time.Duration) int {
 	return cmp.Compare(a/connectivityUnit, b/connectivityUnit)

@@ -13,6 +13,9 @@ import (
 // reachableTimeout is how long after its last message a node counts as reachable.
 const reachableTimeout = 1000 / clock.MillisecondsPerTick
 
+// applyStallTimeout is how long a node may apply nothing although entries wait, before it counts as stalled.
+const applyStallTimeout = 5000 / clock.MillisecondsPerTick
+
 // Peer describes one node. A tick field is 0 if its event never happened.
 type Peer struct {
 	HeardAt             clock.Ticks
@@ -57,6 +60,9 @@ type Peer struct {
 	CapacityScarce bool
 
 	path pathMeter
+	// waitingIndex has been the node's AppliedIndex since waitingSince, although later entries exist. waitingSince is otherwise 0.
+	waitingIndex uint64
+	waitingSince clock.Ticks
 }
 
 // Table holds the peers by node name.
@@ -70,6 +76,27 @@ func (t Table) GetPeer(node string) *Peer {
 		t[node] = peer
 	}
 	return peer
+}
+
+// ObserveApplyProgress updates IsApplyStalled of every peer. lastIndex is the end of the local log.
+func (t Table) ObserveApplyProgress(now clock.Ticks, lastIndex uint64) {
+	for _, peer := range t {
+		if peer.HasRecentRequest(now) {
+			lastIndex = max(lastIndex, peer.AppliedIndex)
+		}
+	}
+	for _, peer := range t {
+		if peer.AppliedIndex >= lastIndex {
+			peer.waitingSince = 0
+		} else if peer.waitingSince == 0 || peer.waitingIndex != peer.AppliedIndex {
+			peer.waitingIndex, peer.waitingSince = peer.AppliedIndex, now
+		}
+	}
+}
+
+// IsApplyStalled reports whether the node has applied nothing for applyStallTimeout although entries wait, as with a hung disk.
+func (p *Peer) IsApplyStalled(now clock.Ticks) bool {
+	return p.waitingSince != 0 && p.waitingIndex == p.AppliedIndex && now-p.waitingSince > applyStallTimeout
 }
 
 // IsRecent reports whether an event happened, at most timeout before now.
