@@ -92,7 +92,7 @@ func TestExpansionWaitsUntilTheStandbyHasAppliedItsBacklog(t *testing.T) {
 		s.clients.sendWrite(leader, adminSubject, newGrantWrite(s.newOperationID(), query, time.Hour), ignoreWrite)
 	}
 	s.runFor(time.Second)
-	s.streamRevokes(otherSite[0], 2*grantCount*grantApplyDuration, time.Second)
+	s.streamRevokes(otherSite[0], 2*grantCount*grantApplyDuration, 500*time.Millisecond)
 	standby := s.getMachine("c1")
 	standby.startProcess()
 	standby.process.grantApplyDuration = grantApplyDuration

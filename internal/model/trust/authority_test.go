@@ -22,7 +22,8 @@ func TestStateOfAnAuthorityFollowsTheMajorityOfVoters(t *testing.T) {
 	const trusted, removed = pb.TrustRecord_Authority_TRUSTED, pb.TrustRecord_Authority_REMOVED
 	for name, test := range map[string]struct {
 		voterCount int
-		// reports has +NODE for a file with the authority, and -NODE for one without it. "promote" makes r a voter, and "restore" renames the voters.
+		// reports has +NODE for a file with the authority, and -NODE for one without it.
+		// "promote" makes r a voter, and "restore" renames the voters.
 		reports  string
 		expected pb.TrustRecord_Authority_State
 	}{

@@ -127,11 +127,12 @@ func (d Deployment) CheckNotFounded() error {
 		return err
 	}
 	return fmt.Errorf("no disk has a history, but %s shows that this cluster was already founded, so a confirmation would replace it by "+
-		"an empty one; attach the current disks, or restore a backup; only if the cluster has never served, delete that file and repeat the command",
-		path)
+		"an empty one; attach the current disks, or restore a backup; "+
+		"only if the cluster has never served, delete that file and repeat the command", path)
 }
 
-// MarkFounded makes CheckNotFounded fail, and ExportHelmValues refuse to found the cluster again. It ignores a client's copy of the description.
+// MarkFounded makes CheckNotFounded fail, and ExportHelmValues refuse to found the cluster again.
+// It ignores a client's copy of the description.
 func (d Deployment) MarkFounded() error {
 	if !d.HasTemplate() {
 		return nil
