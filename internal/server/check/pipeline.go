@@ -109,7 +109,7 @@ func (p *Pipeline) DecideChecks(
 	if err := addCheckMemory(request, len(batch.Checks)); err != nil {
 		return err
 	}
-	if !p.tryChecks(ctx, request, batch) && (!allowPending || !markPending(batch.Checks)) {
+	if !p.tryChecks(ctx, request, batch) && (!allowPending || !p.decideUndelayedChecks(ctx, request, batch) || !markPending(batch.Checks)) {
 		p.finishChecks(ctx, request, batch)
 	}
 	for index := range batch.Checks {
