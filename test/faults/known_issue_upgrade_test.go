@@ -21,8 +21,10 @@ func TestKnownIssueAgentWithoutUpgradeFailsOnADenyRule(t *testing.T) {
 			harness.RunInParallel(t)
 			cluster := harness.StartCluster(t, devcluster.Options{RoundTrips: harness.ShortRoundTrips})
 			directory, check := t.TempDir(), harness.NewCheckRequest(t)
-			harness.StartProgram(t, previous.executable, directory, "agent", "--directory", cluster.Directory,
-				"--cert-file", cluster.Admin.CertFile, "--key-file", cluster.Admin.KeyFile, "--http-listen", "http", "--grpc-listen", "grpc")
+			// The harness would report the panic in the log as a failure of its own.
+			harness.StartProgram(t, "sh", directory, "-c", `exec "$0" "$@" 2>agent.log`, previous.executable, "agent",
+				"--directory", cluster.Directory, "--cert-file", cluster.Admin.CertFile, "--key-file", cluster.Admin.KeyFile,
+				"--http-listen", "http", "--grpc-listen", "grpc")
 			caller := harness.NewAgentJSONClient(t, agent.Address(filepath.Join(directory, "http")))
 			response := &pb.CheckResponse{}
 			sendCheck := func(ctx context.Context) error {
