@@ -209,3 +209,29 @@ func TestStreamSendsNothingAfterARefusedMessage(t *testing.T) {
 	})
 	testutil.RequireEqual(t, "the stream has failed", err != nil, true)
 }
+
+// recordingChecker denies each query, and keeps the last.
+type recordingChecker struct {
+	middleware.Checker
+	query client.Query
+}
+
+func (c *recordingChecker) Check(_ context.Context, query client.Query) (client.Decision, error) {
+	c.query = query
+	return client.Decision{Reason: client.NoGrant}, nil
+}
+
+func TestPathKeepsItsSpellingsBesideTheApplicationsContext(t *testing.T) {
+	checker, mapPath := &recordingChecker{}, middleware.NewPathMapping("sites/wiki", func(*http.Request) string { return "alice" })
+	handler := middleware.NewHTTPMiddleware(checker, func(request *http.Request) (client.Query, error) {
+		query, err := mapPath(request)
+		query.Context, _ = client.NewCheckContext(map[string]any{"mfa": true})
+		return query, err
+	})(http.NotFoundHandler())
+	handler.ServeHTTP(httptest.NewRecorder(), httptest.NewRequestWithContext(t.Context(), "delete", "/a", nil))
+	testutil.RequireEqual(t, "the check of a lowercase method", checker.query, client.Query{})
+	handler.ServeHTTP(httptest.NewRecorder(), httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/Payroll;x/a%20b/", nil))
+	reach, _ := checker.query.Context.GetReach()
+	testutil.RequireEqual(t, "the root of the URL", reach.URLRoot, "sites/wiki")
+	testutil.RequireEqual(t, "the application's key", checker.query.Context.FindValue("mfa"), true)
+}

@@ -63,7 +63,7 @@ func NewReportOnlyHTTPMiddleware(checker Checker, mapRequest HTTPMapping, report
 	c := newReportingChecker(checker, report)
 	return func(next http.Handler) http.Handler {
 		return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-			query, err := mapRequest(request)
+			query, err := mapHTTPRequest(mapRequest, request)
 			c.startReport(request.Context(), query, err)
 			next.ServeHTTP(writer, request)
 		})

@@ -23,16 +23,18 @@ func CanEndAccess(kind pb.Change_Kind) bool {
 // CanEndAllow returns false only if change cannot end an allow of query before its expiry.
 // The revocation of another subject can, because that subject may have delegated to the query's.
 func CanEndAllow(change *pb.Change, query Query) bool {
+	hasAction := func(action string) bool { return CoversActions(change.Actions, []string{action}) }
 	switch change.GetKind() {
 	case pb.Change_GRANT_REVOKED, pb.Change_GRANT_SHORTENED:
 		// A delegation never widens its parent's resource.
 		return (change.Cascades || change.Subject == query.Subject) &&
 			Pattern{Text: change.Resource, HasWildcards: change.HasWildcards}.Covers(Pattern{Text: query.Resource})
 	case pb.Change_ACTION_SET_CHANGED:
-		return slices.Contains(change.RemovedActions, query.Action) ||
-			len(change.DenyRules) > 0 && slices.Contains(change.Actions, query.Action)
+		reach, _ := query.Context.GetReach()
+		return slices.Contains(change.RemovedActions, query.Action) || len(change.DenyRules) > 0 && reach.HasAction(&query, hasAction)
 	case pb.Change_DENY_RULE_PUT:
-		return CoversActions(change.Actions, []string{query.Action}) && NewPattern(change.Resource).Covers(Pattern{Text: query.Resource})
+		reach, _ := query.Context.GetReach()
+		return reach.HasAction(&query, hasAction) && reach.Intersects(&query, NewPattern(change.Resource))
 	default:
 		return CanEndAccess(change.GetKind())
 	}

@@ -106,6 +106,7 @@ func TestKubernetesAPIServer(t *testing.T) {
 	f.grantAccess("kubernetes/prod/paths/metrics", "get")
 	s.requireSuccess(userToken, "get --raw /metrics")
 	f.requireSeparateSensitiveActions(s)
+	f.requireDenyRulesReachObjects(s)
 
 	harness.RequireNoError(t, f.cluster.KillWitness(harness.NewContext(t), f.node.Name))
 	f.waitUntilUndecided(f.node)

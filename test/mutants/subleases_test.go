@@ -85,7 +85,7 @@ var subleaseMutants = []mutant{
 	},
 	{
 		name:            "agent answers outside its scope",
-		edits:           []edit{{decideFile, "case !m.scope.ContainsPath(queries[position].Resource):", "case false:"}},
+		edits:           []edit{{decideFile, "case !m.scope.ContainsQuery(&queries[position]):", "case false:"}},
 		scenario:        "TestAgentForwardsChecksOutsideItsScope",
 		expectedFailure: `answered NO_GRANT`,
 	},

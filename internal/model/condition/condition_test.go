@@ -39,6 +39,7 @@ func TestOnlyATrueExpressionAllows(t *testing.T) {
 		{`context.device.managed`, `{"device": {"managed": true}}`, allowed},
 		{`context.device.managed`, `{"device": {}}`, missing},
 		{`context["a-b"] <= 100 && size(context) == 1`, `{"a-b": 100}`, allowed},
+		{`size(context) == 1`, `{"a": 1, "grantd_url_root": "wiki"}`, allowed},
 		{`context.a || context.b`, `{"b": true}`, allowed},
 		{`has(context.a) || "a" in context`, `{"b": true}`, failed},
 		{`context.a.exists(x, x in context.b)`, `{"a": [1,2,3,4,5,6,7,8,9,10], "b": [10]}`, allowed},

@@ -95,7 +95,7 @@ func (c *contextValue) Find(key ref.Val) (ref.Val, bool) {
 
 func (c *contextValue) decodeMap() traits.Mapper {
 	if c.decoded == nil {
-		c.decoded = types.NewJSONStruct(types.DefaultTypeAdapter, cmp.Or(c.encoded.ToProto(), &structpb.Struct{}))
+		c.decoded = types.NewJSONStruct(types.DefaultTypeAdapter, cmp.Or(model.OmitReach(c.encoded.ToProto()), &structpb.Struct{}))
 	}
 	return c.decoded
 }

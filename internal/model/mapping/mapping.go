@@ -1,11 +1,12 @@
 // Package mapping builds resource paths from text that an end user controls.
 //
-// Grants only allow, so a mapping is safe if it never places a request under a
-// path other than the one that the protected service acts on. There are two cases:
+// A mapping must never place a request under a path other than the one that the
+// protected service acts on, or that request would escape a deny rule. There are two cases:
 //
 //   - An opaque name is escaped into exactly one segment. Escaping is injective.
 //   - A URL path is interpreted by the protected service, whose rules are unknown
 //     here. A path on which servers disagree is refused, never normalized.
+//     If they disagree only on its spelling, model.Reach applies the deny rules of every spelling.
 package mapping
 
 import (
@@ -70,6 +71,14 @@ func JoinResource(prefix string, names ...string) string {
 		segments = append(segments, EscapeSegment(name))
 	}
 	return strings.Join(segments, "/")
+}
+
+// ValidateMethod refuses a method with a lowercase letter. Some servers convert it to uppercase, so it could evade a deny rule.
+func ValidateMethod(method string) *apierror.Error {
+	if method != strings.ToUpper(method) {
+		return apierror.NewInvalid("method", "%.64q is ambiguous: it has a lowercase letter", method)
+	}
+	return nil
 }
 
 // MapRequestTarget returns the resource below prefix that the target of an HTTP

@@ -97,7 +97,7 @@ func (m *Mirror) DecideQueries(queries []model.Query, decisions []model.Decision
 	}
 	for position := range queries {
 		switch {
-		case !m.scope.ContainsPath(queries[position].Resource):
+		case !m.scope.ContainsQuery(&queries[position]):
 			causes[position] = CauseOutOfScope
 		case sharedCause != CauseNone:
 			causes[position] = sharedCause

@@ -41,6 +41,8 @@ type key uint64
 var (
 	keySeed          = maphash.MakeSeed()
 	anyRevocationKey = newRecordKey(model.ID{})
+	// reachKey stands for the sessions that a deny rule on another resource than their own can end.
+	reachKey = newHolderKey("")
 )
 
 func newRecordKey(id model.ID) key { return key(maphash.Comparable(keySeed, id)) }
@@ -75,6 +77,9 @@ func listKeys(snapshot *index.Snapshot, query model.Query, records []model.ID) (
 	slices.Sort(keys)
 	if keys = slices.Compact(keys); len(keys) > maxSourceKeyCount {
 		keys = []key{anyRevocationKey}
+	}
+	if _, hasReach := query.Context.GetReach(); hasReach {
+		keys = append(keys, reachKey)
 	}
 	for _, prefix := range listPrefixes(query.Resource) {
 		keys = append(keys, newScopeKey("", prefix), newScopeKey(query.Subject, prefix))
@@ -124,6 +129,9 @@ func (c changeSet) addChange(snapshot *index.Snapshot, change feed.Change) {
 		c.addRevocation(newRecordKey(model.IDFromKey(kind.Remove)))
 	case *wire.IndexChange_RevokeSubject:
 		c.addRevocation(newHolderKey(kind.RevokeSubject.GetSubject()))
+	case *wire.IndexChange_AddDenyRule, *wire.IndexChange_EndDenyRule:
+		c[reachKey] = mayShorten
+		c.addScope("", change.Resource.Text, mayShorten)
 	default:
 		c.addScope("", change.Resource.Text, mayShorten)
 	}

@@ -24,7 +24,7 @@ var errForeignSubject = apierror.NewForField(apierror.PermissionDenied, "subject
 type session struct {
 	id    uint64
 	query model.Query
-	// isForeign is true if the query's subject is not the caller.
+	// isForeign is true if the query needs the checker role.
 	isForeign bool
 	// allowedAt is a time that has passed, from which the next evaluation starts at the earliest.
 	allowedAt model.Time
@@ -72,7 +72,7 @@ func (r *callerRights) authorizeSession(query *model.Query) *apierror.Error {
 	switch {
 	case r.otherSubjects.IsEmpty():
 		return errForeignSubject
-	case !r.otherSubjects.Covers(model.Pattern{Text: query.Resource}):
+	case !r.otherSubjects.CoversResources(query):
 		return access.ErrOutsideScopes
 	default:
 		return nil
@@ -149,7 +149,7 @@ func (s *stream) chargeMemory() *apierror.Error {
 
 func (s *stream) newSession(registration *pb.SessionRegistration, rights callerRights) (*session, *apierror.Error) {
 	check := codec.NewCheck(registration.GetCheck())
-	isForeign := check.Query.Subject != rights.subject
+	isForeign := !access.IsOwnQuery(rights.subject, &check.Query)
 	switch {
 	case check.Err != nil:
 		return nil, check.Err

@@ -45,11 +45,11 @@ type watcher struct {
 func (h *Hub) Watch(ctx context.Context, credentials authn.Credentials, request *pb.WatchRequest, send func(*Page) error) error {
 	w := &watcher{request: admission.FindRequest(ctx), hub: h, credentials: credentials, send: send, wakeCost: wakeCost}
 	if check := request.GetCheck(); check != nil {
-		w.filter = &model.Query{Subject: check.GetSubject(), Action: check.GetAction(), Resource: check.GetResource()}
-		w.wakeCost = filteredWakeCost
-		if failure := model.ValidateQuery(*w.filter); failure != nil {
+		filter, failure := model.NewQuery(check)
+		if failure != nil {
 			return failure
 		}
+		w.filter, w.wakeCost = &filter, filteredWakeCost
 	}
 	if request.GetCursor() != "" {
 		var failure *apierror.Error

@@ -96,7 +96,24 @@ var (
 
 // CoversQuery reports whether caller, whose permission for CheckAnySubject is p or nil, may check query.
 func (p *Permission) CoversQuery(caller *wire.Caller, query *model.Query) bool {
-	return query.Subject == caller.GetSubject() || p != nil && p.Covers(model.Pattern{Text: query.Resource})
+	return IsOwnQuery(caller.GetSubject(), query) || p != nil && p.CoversResources(query)
+}
+
+// IsOwnQuery reports whether subject may check query without a role. The answer to a query
+// that reaches further resources would reveal their deny rules.
+func IsOwnQuery(subject string, query *model.Query) bool {
+	if query.Subject != subject {
+		return false
+	}
+	reach, _ := query.Context.GetReach()
+	return len(reach.Resources) == 0
+}
+
+// CoversResources reports whether p applies to the resource of query, and to the further ones that it reaches.
+func (p *Permission) CoversResources(query *model.Query) bool {
+	reach, _ := query.Context.GetReach()
+	return p.Covers(model.Pattern{Text: query.Resource}) &&
+		!slices.ContainsFunc(reach.Resources, func(reached string) bool { return !p.Covers(model.NewPattern(reached)) })
 }
 
 // GetQueryRefusal returns the error for a check for which CoversQuery is false.

@@ -45,6 +45,18 @@ func (s Scope) ContainsPath(path string) bool {
 	return slices.ContainsFunc(s, model.Pattern{Text: path}.Intersects)
 }
 
+// ContainsQuery reports whether a copy with scope s has every grant and deny rule that can decide query.
+func (s Scope) ContainsQuery(query *model.Query) bool {
+	if reach, hasReach := query.Context.GetReach(); hasReach {
+		for _, reached := range reach.ListPatterns(query) {
+			if !slices.ContainsFunc(s, func(pattern model.Pattern) bool { return pattern.Covers(reached) }) {
+				return false
+			}
+		}
+	}
+	return s.ContainsPath(query.Resource)
+}
+
 // NeedsChange reports whether a change with this Change.Resource can affect a check of a path in s.
 // A delegation's pattern is part of its parent's, so a scope that needs a grant needs its ancestors too.
 func (s Scope) NeedsChange(resource model.Pattern) bool {

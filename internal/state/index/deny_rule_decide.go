@@ -43,10 +43,7 @@ func (r *reader) applyDenyRules(p *probe, decision *model.Decision) {
 func (r policyReader) restrictAllow(p *probe, allow *model.Decision) {
 	grantIndex := allow.ChangedIndex
 	denial := model.Decision{ChangedIndex: math.MaxUint64}
-	r.walkCoveringRules(p, func(rule *storedDenyRule) {
-		if !rule.hasAllActions && !rule.actions.containsText(r.arena, p.Action) {
-			return
-		}
+	r.walkMatchingRules(p, func(rule *storedDenyRule) {
 		effect := r.evaluateDenyRule(rule, p.subject)
 		if effect.Reason == pb.Reason_ALLOWED {
 			narrowDecision(allow, &effect)
@@ -66,6 +63,40 @@ func (r policyReader) restrictAllow(p *probe, allow *model.Decision) {
 func narrowDecision(decision, limit *model.Decision) {
 	decision.NotBefore, decision.ExpiresAt = max(decision.NotBefore, limit.NotBefore), min(decision.ExpiresAt, limit.ExpiresAt)
 	decision.ChangedIndex = max(decision.ChangedIndex, limit.ChangedIndex)
+}
+
+// walkMatchingRules visits each stored version that covers an action and a path that the probe's request reaches.
+func (r policyReader) walkMatchingRules(p *probe, visit func(*storedDenyRule)) {
+	reach, hasReach := p.Context.GetReach()
+	visitIfDenied := func(rule *storedDenyRule) {
+		if rule.hasAllActions || reach.HasAction(&p.Query, func(action string) bool { return rule.actions.containsText(r.arena, action) }) {
+			visit(rule)
+		}
+	}
+	if !hasReach {
+		r.walkCoveringRules(p, visitIfDenied)
+		return
+	}
+	r.walkAllRules(func(rule *storedDenyRule) {
+		r.meter.countSteps(len(reach.Actions) + len(reach.Resources))
+		if reach.Intersects(&p.Query, rule.getPattern(r.arena)) {
+			visitIfDenied(rule)
+		}
+	})
+}
+
+func (r policyReader) walkAllRules(visit func(*storedDenyRule)) {
+	rules := &r.index.denyRules
+	visitEntry := func(entry *denyRuleEntry) bool {
+		r.meter.countStep()
+		visit(r.arena.getDenyRule(entry.version))
+		return true
+	}
+	for position := 0; position < denyRuleBucketCount && !rules.shapes.isEmpty(); position++ {
+		if bucket := &rules.buckets[position]; !bucket.isEmpty() {
+			bucket.walkElements(r.arena, visitEntry)
+		}
+	}
 }
 
 // walkCoveringRules visits each stored version whose pattern covers the probe's path.
@@ -157,26 +188,20 @@ type SelectedDenyRule struct {
 	stored   *storedDenyRule
 }
 
-// SelectDenyRules returns the unexpired rules that have a path in common with pattern, sorted by name.
-func (s *Snapshot) SelectDenyRules(pattern model.Pattern) (selected []SelectedDenyRule) {
+// SelectDenyRules returns the unexpired rules for whose pattern isSelected is true, sorted by name.
+func (s *Snapshot) SelectDenyRules(isSelected func(model.Pattern) bool) (selected []SelectedDenyRule) {
 	r, rules := &s.reader, &s.reader.index.denyRules
-	addRule := func(entry *denyRuleEntry) bool {
-		r.meter.countStep()
-		rule := r.arena.getDenyRule(entry.version)
+	policyReader{r}.walkAllRules(func(rule *storedDenyRule) {
 		switch endedIndex := rule.endedIndex.Load(); {
 		case rule.createdIndex > r.horizon.Index, rule.expiresAt <= max(r.interval.Earliest, r.startedThrough),
-			!rule.getPattern(r.arena).Intersects(pattern):
+			!isSelected(rule.getPattern(r.arena)):
 		case endedIndex <= r.horizon.Index:
 			s.changedIndex = max(s.changedIndex, endedIndex)
 		default:
 			s.changedIndex = max(s.changedIndex, rule.createdIndex)
 			selected = append(selected, SelectedDenyRule{s.copyName(rule.name), s, rule})
 		}
-		return true
-	}
-	for position := 0; position < denyRuleBucketCount && !rules.shapes.isEmpty(); position++ {
-		rules.buckets[position].walkElements(r.arena, addRule)
-	}
+	})
 	baseIndex := rules.baseIndex.Load()
 	s.changedIndex, r.lacksVersion = max(s.changedIndex, baseIndex), r.lacksVersion || baseIndex > r.horizon.Index
 	slices.SortFunc(selected, func(a, b SelectedDenyRule) int { return strings.Compare(a.Name, b.Name) })

@@ -41,8 +41,8 @@ type denyRule struct {
 type denyRuleSet []denyRule
 
 // selectDenyRules returns the rules that have a path in common with pattern. snapshot must be at the horizon of definitions.
-func selectDenyRules(definitions denyRuleFinder, snapshot *index.Snapshot, pattern model.Pattern) (rules denyRuleSet) {
-	for _, indexed := range snapshot.SelectDenyRules(pattern) {
+func selectDenyRules(definitions denyRuleFinder, snapshot *index.Snapshot, isSelected func(model.Pattern) bool) (rules denyRuleSet) {
+	for _, indexed := range snapshot.SelectDenyRules(isSelected) {
 		if definition := definitions.FindDenyRule(indexed.Name); definition != nil {
 			rules = append(rules, denyRule{definition, indexed})
 		}
@@ -132,8 +132,10 @@ func (a restrictedAccess) listDeniedActions() ([]string, *apierror.Error) {
 func (e *explainer) explainDenyRules() (_ []*pb.ExplainedDenyRule, firstStart model.Time) {
 	firstStart = model.MaxTime
 	var denying, others []*pb.ExplainedDenyRule
-	for _, rule := range selectDenyRules(e.summary, e.snapshot, model.Pattern{Text: e.query.Resource}) {
-		if !entity.HasAction(rule.Actions, e.query.Action) {
+	reach, _ := e.query.Context.GetReach()
+	isReached := func(pattern model.Pattern) bool { return reach.Intersects(&e.query, pattern) }
+	for _, rule := range selectDenyRules(e.summary, e.snapshot, isReached) {
+		if !reach.HasAction(&e.query, func(action string) bool { return entity.HasAction(rule.Actions, action) }) {
 			continue
 		}
 		isDenied, startsAt := rule.indexed.EvaluateSubject(e.query.Subject)

@@ -68,10 +68,14 @@ func newExplainer(r *Reader, caller *wire.Caller, query model.Query, interval mo
 }
 
 func authorizeExplanation(r *Reader, caller *wire.Caller, query model.Query) *apierror.Error {
-	if query.Subject == caller.GetSubject() {
+	if access.IsOwnQuery(caller.GetSubject(), &query) {
 		return nil
 	}
-	return r.summary.Access.Authorize(caller, access.ExplainAnyCheck, model.Pattern{Text: query.Resource})
+	refusal := r.summary.Access.Authorize(caller, access.ExplainAnyCheck, model.Pattern{Text: query.Resource})
+	if permission := r.summary.Access.ResolvePermission(caller, access.ExplainAnyCheck); refusal == nil && !permission.CoversResources(&query) {
+		return access.ErrOutsideScopes
+	}
+	return refusal
 }
 
 // ExplainCheck decides a check and lists the grants of the subject and its groups that cover

@@ -220,7 +220,7 @@ func (p *lookupPage) addResult(subject, action string, found index.Access) {
 }
 
 func (p *lookupPage) setScope(scope model.Pattern) {
-	p.scope, p.denyRules = scope, selectDenyRules(p.records, p.current, scope)
+	p.scope, p.denyRules = scope, selectDenyRules(p.records, p.current, scope.Intersects)
 }
 
 // applyDenyRules returns what remains of a grant with pattern within the scope. It has no actions if the requested one is denied.

@@ -110,17 +110,11 @@ func (h handler) serveReview(writer http.ResponseWriter, request *http.Request) 
 	if err == nil {
 		check, err = adapter.DecideQuery(request.Context(), h.api, query)
 	}
-	if collection, isSelected := review.Spec.findSelectedCollection(
-		cluster,
-	); isSelected && err == nil &&
-		check.Decision.Reason != pb.Reason_ALLOWED && check.Decision.Reason != pb.Reason_DENIED_BY_RULE {
-		query.Resource = collection
-		if whole, wholeError := adapter.DecideQuery(
-			request.Context(),
-			h.api,
-			query,
-		); wholeError != nil ||
-			whole.Decision.Reason == pb.Reason_ALLOWED {
+	wider, hasWider := review.Spec.findWiderResource(cluster)
+	if hasWider && err == nil && check.Decision.Reason != pb.Reason_ALLOWED && check.Decision.Reason != pb.Reason_DENIED_BY_RULE {
+		query.Resource = wider
+		whole, wholeError := adapter.DecideQuery(request.Context(), h.api, query)
+		if wholeError != nil || whole.Decision.Reason == pb.Reason_ALLOWED || whole.Decision.Reason == pb.Reason_DENIED_BY_RULE {
 			check, err = whole, wholeError
 		}
 	}
@@ -139,14 +133,18 @@ func (h handler) serveReview(writer http.ResponseWriter, request *http.Request) 
 	return httpapi.WriteJSON(writer, response)
 }
 
-// findSelectedCollection returns the collection of a list or watch of one name, which the API server takes from a field selector.
-func (s reviewSpec) findSelectedCollection(cluster string) (collection string, isSelected bool) {
-	if s.Resource == nil || s.Resource.Name == "" || s.Resource.Subresource != "" || s.Resource.Verb != "list" && s.Resource.Verb != "watch" {
+// findWiderResource returns another resource whose grants permit the request: the object behind a name with a port,
+// or the collection of a list or watch of one name, which the API server takes from a field selector.
+func (s reviewSpec) findWiderResource(cluster string) (resource string, exists bool) {
+	switch attributes := s.Resource; {
+	case attributes == nil || attributes.Name == "":
 		return "", false
+	case getProxiedName(attributes) != attributes.Name:
+		return mapResource(resourceRoot+cluster, withName(attributes, getProxiedName(attributes))), true
+	default:
+		isSelected := attributes.Subresource == "" && (attributes.Verb == "list" || attributes.Verb == "watch")
+		return mapResource(resourceRoot+cluster, withName(attributes, "")), isSelected
 	}
-	attributes := *s.Resource
-	attributes.Name = ""
-	return mapResource(resourceRoot+cluster, &attributes), true
 }
 
 // formatReason names the action and the resource, so that a user knows what to request.
@@ -171,7 +169,12 @@ func mapReview(cluster string, spec reviewSpec) (model.Query, *apierror.Error) {
 	case (spec.Resource == nil) == (spec.NonResource == nil):
 		return model.Query{}, apierror.NewInvalid("spec", "requires exactly one of resourceAttributes and nonResourceAttributes")
 	case spec.Resource != nil:
-		return model.Query{Subject: spec.User, Action: mapAction(spec.Resource), Resource: mapResource(root, spec.Resource)}, nil
+		query := model.Query{Subject: spec.User, Action: mapAction(spec.Resource), Resource: mapResource(root, spec.Resource)}
+		failure := model.ValidateQuery(query)
+		if reach := mapReach(root, spec.Resource); failure == nil && len(reach.Resources) > 0 {
+			query.Context, failure = query.Context.WithReach(reach)
+		}
+		return query, failure
 	default:
 		// The API server has already decoded the path.
 		resource, err := mapping.MapRequestTarget(root+"/paths", (&url.URL{Path: spec.NonResource.Path}).EscapedPath())

@@ -82,10 +82,13 @@ func mapRequest(request proxiedRequest) (query model.Query, refusal verdict, err
 	if len(request.identities) != 1 || request.identities[0] == "" {
 		return model.Query{}, verdict{statusCode: http.StatusUnauthorized, reason: apierror.Unauthenticated}, nil
 	}
-	query = model.Query{Subject: request.subjectPrefix + request.identities[0], Action: request.method, Context: request.checkContext}
+	query = model.Query{Subject: request.subjectPrefix + request.identities[0], Action: request.method}
 	query.Resource, err = mapping.MapRequestTarget(request.resourcePrefix, request.target)
 	if err == nil {
-		err = model.ValidateQuery(query)
+		err = cmp.Or(mapping.ValidateMethod(request.method), model.ValidateQuery(query))
+	}
+	if err == nil {
+		query.Context, err = request.checkContext.WithReach(model.Reach{URLRoot: request.resourcePrefix})
 	}
 	if err != nil {
 		refusal, err = getVerdict(&protocol.Check{Err: err})
