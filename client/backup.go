@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"sync"
 
 	"google.golang.org/grpc"
 
@@ -61,9 +62,28 @@ func (c *Client) ReadLogSegment(ctx context.Context, request *pb.ReadLogSegmentR
 	})
 }
 
-// ReadAuditSegment returns the next file of a voter's audit archive.
+// ReadAuditSegment returns the next file of a voter's audit archive. If a voter lacks the next record,
+// it asks the others, and returns the file that skips the fewest records.
 func (c *Client) ReadAuditSegment(ctx context.Context, request *pb.ReadAuditSegmentRequest) (*pb.ReadAuditSegmentResponse, error) {
-	return invokeRead[pb.ReadAuditSegmentResponse](ctx, c, call{
+	isPartial := func(response *pb.ReadAuditSegmentResponse) bool {
+		return response.GetIsOverdue() || response.GetFirstSequence() > request.GetAfterSequence()+1
+	}
+	var mutex sync.Mutex
+	var earliest *pb.ReadAuditSegmentResponse
+	response, err := invokeRead[pb.ReadAuditSegmentResponse](ctx, c, call{
 		method: pb.BackupService_ReadAuditSegment_FullMethodName, request: request, hedging: callHedging,
+		isPartial: func(message any) bool {
+			response := message.(*pb.ReadAuditSegmentResponse)
+			mutex.Lock()
+			defer mutex.Unlock()
+			if first := response.GetFirstSequence(); first != 0 && (earliest == nil || first < earliest.FirstSequence) {
+				earliest = response
+			}
+			return isPartial(response)
+		},
 	})
+	if err == nil && isPartial(response) {
+		response = cmp.Or(earliest, response)
+	}
+	return response, err
 }

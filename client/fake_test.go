@@ -110,6 +110,7 @@ type fakeReplica struct {
 	pb.UnimplementedPermissionServiceServer
 	pb.UnimplementedAdminServiceServer
 	pb.UnimplementedAuditServiceServer
+	pb.UnimplementedBackupServiceServer
 	cluster       *fakeCluster
 	name, address string
 	server        *grpc.Server
@@ -128,7 +129,8 @@ type fakeReplica struct {
 	nodes      atomic.Pointer[[]*pb.NodeStatus]
 	sessions   fakeSessionService
 
-	trustRecord atomic.Pointer[pb.TrustRecord]
+	trustRecord  atomic.Pointer[pb.TrustRecord]
+	auditSegment atomic.Pointer[pb.ReadAuditSegmentResponse]
 	// isWatchIdle makes a watch send only its first response.
 	isWatchIdle bool
 
@@ -167,6 +169,7 @@ func (r *fakeReplica) startServer() {
 	pb.RegisterPermissionServiceServer(server, r)
 	pb.RegisterAdminServiceServer(server, r)
 	pb.RegisterAuditServiceServer(server, r)
+	pb.RegisterBackupServiceServer(server, r)
 	pb.RegisterSessionServiceServer(server, &r.sessions)
 	r.server = server
 	go func() { _ = server.Serve(listener) }()

@@ -163,7 +163,7 @@ type ReadLogSegmentRequest struct {
 	// The index and the hash of the last entry that the caller has.
 	AfterIndex uint64 `protobuf:"varint,1,opt,name=after_index,json=afterIndex,proto3" json:"after_index,omitempty"`
 	AfterHash  []byte `protobuf:"bytes,2,opt,name=after_hash,json=afterHash,proto3" json:"after_hash,omitempty"`
-	// The caller cannot upload its copy at present, so the voter does not report after_index as copied.
+	// The caller has not yet stored the entries up to after_index where a restore finds them, so the voter does not report after_index as copied.
 	UploadIsFailing bool `protobuf:"varint,3,opt,name=upload_is_failing,json=uploadIsFailing,proto3" json:"upload_is_failing,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -359,6 +359,10 @@ type ReadAuditSegmentResponse struct {
 	Segment []byte `protobuf:"bytes,1,opt,name=segment,proto3" json:"segment,omitempty"`
 	// Records before this time have passed the audit retention. Unset while grants are suspended.
 	ExpiredBefore *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=expired_before,json=expiredBefore,proto3" json:"expired_before,omitempty"`
+	// The sequence of the segment's first record. If records before it are missing, another voter may have them.
+	FirstSequence uint64 `protobuf:"varint,3,opt,name=first_sequence,json=firstSequence,proto3" json:"first_sequence,omitempty"`
+	// There is no segment although one is due, so another voter may have one.
+	IsOverdue     bool `protobuf:"varint,4,opt,name=is_overdue,json=isOverdue,proto3" json:"is_overdue,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -407,6 +411,20 @@ func (x *ReadAuditSegmentResponse) GetExpiredBefore() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *ReadAuditSegmentResponse) GetFirstSequence() uint64 {
+	if x != nil {
+		return x.FirstSequence
+	}
+	return 0
+}
+
+func (x *ReadAuditSegmentResponse) GetIsOverdue() bool {
+	if x != nil {
+		return x.IsOverdue
+	}
+	return false
+}
+
 var File_grantd_v1_backup_proto protoreflect.FileDescriptor
 
 const file_grantd_v1_backup_proto_rawDesc = "" +
@@ -440,10 +458,13 @@ const file_grantd_v1_backup_proto_rawDesc = "" +
 	"\x06ABSENT\x10\x02\x12\f\n" +
 	"\bDIVERGED\x10\x03\"@\n" +
 	"\x17ReadAuditSegmentRequest\x12%\n" +
-	"\x0eafter_sequence\x18\x01 \x01(\x04R\rafterSequence\"w\n" +
+	"\x0eafter_sequence\x18\x01 \x01(\x04R\rafterSequence\"\xbd\x01\n" +
 	"\x18ReadAuditSegmentResponse\x12\x18\n" +
 	"\asegment\x18\x01 \x01(\fR\asegment\x12A\n" +
-	"\x0eexpired_before\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\rexpiredBefore2\x96\x02\n" +
+	"\x0eexpired_before\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\rexpiredBefore\x12%\n" +
+	"\x0efirst_sequence\x18\x03 \x01(\x04R\rfirstSequence\x12\x1d\n" +
+	"\n" +
+	"is_overdue\x18\x04 \x01(\bR\tisOverdue2\x96\x02\n" +
 	"\rBackupService\x12Q\n" +
 	"\fCreateBackup\x12\x1e.grantd.v1.CreateBackupRequest\x1a\x1f.grantd.v1.CreateBackupResponse0\x01\x12U\n" +
 	"\x0eReadLogSegment\x12 .grantd.v1.ReadLogSegmentRequest\x1a!.grantd.v1.ReadLogSegmentResponse\x12[\n" +

@@ -233,4 +233,7 @@ func (t *table) addLogFields(report backup.LogReport) {
 		t.addField("Warning", fmt.Sprintf("the entries %v have writes that the cluster may have refused, and no outcome hash follows them; "+
 			"they were executed, so review them in the audit log", report.UnverifiedIndexes))
 	}
+	if count := report.UnavailableAuditSegmentCount; count > 0 {
+		t.addField("Audit segments omitted", fmt.Sprintf("%d, which are in an archive tier or were just deleted; they leave a gap", count))
+	}
 }

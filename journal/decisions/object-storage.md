@@ -24,7 +24,7 @@ At 10,000 writes/s the audit archive grows by about 60 GB a day on every voter, 
 
 ## Failures
 
-- A failed upload sets a flag in the next request for the log. The voter then stops its copied index, so the existing alert fires, and the command needs no metrics port.
+- The follower reports an index to a voter only after a restore from the bucket reaches it. Any failure or stall therefore stops the copied index, so the existing alert fires, and the command needs no metrics port. A flag that only a failed upload set had missed stalls and refused prefixes.
 - A backup of several GB takes minutes to upload, while only the new generation's log grows. The log therefore has its own goroutine, and a restore reads the logs of later generations that have no backup yet.
 - A new directory would have overwritten `generation-00000001`. It now continues the bucket's numbers and its last audit segment, after comparing the history. A directory that was superseded notices that at its start or its next generation.
 - A restore to a time requires the first entry after that time. Without it, a gap would have ended the state early and silently.

@@ -25,6 +25,19 @@ func SyncDirectory(path string) error {
 	return cmp.Or(directory.Sync(), directory.Close())
 }
 
+// SyncFile makes the content of a file durable that another process has written.
+func SyncFile(path string) error {
+	flag := os.O_RDONLY
+	if runtime.GOOS == "windows" {
+		flag = os.O_RDWR // Windows cannot sync a file that is open for reading.
+	}
+	file, err := os.OpenFile(path, flag, 0)
+	if err != nil {
+		return err
+	}
+	return cmp.Or(file.Sync(), file.Close())
+}
+
 // CreateDirectory creates path with mode 0700 unless it exists, and syncs its parent.
 func CreateDirectory(path string) error {
 	if err := os.MkdirAll(path, 0o700); err != nil {

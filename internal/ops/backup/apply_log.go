@@ -62,6 +62,8 @@ type LogReport struct {
 	StateDescription
 	// UnverifiedIndexes are the entries with a write that the cluster may have refused, and that this state has executed.
 	UnverifiedIndexes []uint64 `json:"unverified_indexes,omitempty"`
+	// UnavailableAuditSegmentCount counts the omitted audit segments that are in an archive tier, or were deleted meanwhile.
+	UnavailableAuditSegmentCount int `json:"unavailable_audit_segment_count,omitzero"`
 
 	chain *logarchive.Chain
 	// commitIndex is the last entry that is known to be committed if the state ends with an offline backup's log tail, or else 0.

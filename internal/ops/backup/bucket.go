@@ -7,66 +7,13 @@ import (
 	"io/fs"
 	"os"
 	"path"
-	"path/filepath"
 	"slices"
-	"sync"
 
-	"polaris.example/grantd/internal/base/durable"
 	"polaris.example/grantd/internal/replica/auditarchive"
-	"polaris.example/grantd/internal/replica/logarchive"
 )
 
 // errForeignPrefix ends Follow, because its files would replace or supersede those in the bucket.
 var errForeignPrefix = errors.New("the prefix does not continue this directory; pass a new prefix to --upload")
-
-// objectList has the sizes of the objects that the directory's files can have in the bucket. It is safe for concurrent use.
-type objectList struct {
-	// loadMutex guards isLoaded.
-	loadMutex sync.Mutex
-	isLoaded  bool
-
-	mutex       sync.Mutex
-	sizesByName map[string]int64
-	// wholeNamesByPart has the name of the log file to which each uploaded part belongs.
-	wholeNamesByPart map[string]string
-}
-
-func (l *objectList) findSize(name string) (sizeBytes int64, exists bool) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	sizeBytes, exists = l.sizesByName[name]
-	return sizeBytes, exists
-}
-
-func (l *objectList) setSize(name string, sizeBytes int64) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if l.sizesByName == nil {
-		l.sizesByName, l.wholeNamesByPart = map[string]int64{}, map[string]string{}
-	}
-	l.sizesByName[name] = sizeBytes
-	if wholeName, isPart := logarchive.ParsePartName(name); isPart {
-		l.wholeNamesByPart[name] = wholeName
-	}
-}
-
-func (l *objectList) deleteName(name string) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	delete(l.sizesByName, name)
-	delete(l.wholeNamesByPart, name)
-}
-
-func (l *objectList) listReplacedParts() (names []string) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	for name, wholeName := range l.wholeNamesByPart {
-		if _, exists := l.sizesByName[wholeName]; exists {
-			names = append(names, name)
-		}
-	}
-	return names
-}
 
 // loadObjects lists the bucket once. numbers are those of the directory's generations, of which there is at least one.
 func (u *uploader) loadObjects(numbers []int) error {
@@ -157,25 +104,20 @@ func (f *follower) adoptBucket() error {
 }
 
 // continueBucket requires that first, the directory's first backup, has the adopted history.
-// Only then it downloads the last audit segment, so that the next one does not overlap it.
-func (f *follower) continueBucket(first Description) (err error) {
+// Only then it downloads the last audit segment, so that the directory does not fetch the earlier records again.
+func (f *follower) continueBucket(first Description) error {
 	if f.adopted.HistoryID != first.HistoryID || f.adopted.ClusterID != first.ClusterID {
 		return fmt.Errorf("%s has another history, of cluster %q: %w", f.Upload, f.adopted.ClusterID, errForeignPrefix)
 	}
-	remote, directory := f.uploader.bucket.Join(auditarchive.DirectoryName), filepath.Join(f.Directory, auditarchive.DirectoryName)
+	remote := f.uploader.bucket.Join(auditarchive.DirectoryName)
 	entries, err := remote.ReadDir(".")
 	entries = slices.DeleteFunc(entries, func(entry fs.DirEntry) bool { return !auditarchive.IsSegmentName(entry.Name()) })
-	if err != nil || len(entries) == 0 {
+	if err != nil || len(entries) == 0 || f.audit.GetLastSequence() != 0 {
 		return err
 	}
-	name := entries[len(entries)-1].Name()
-	segment, err := remote.Open(name)
-	if err != nil {
-		return err
+	encoded, err := remote.ReadFile(entries[len(entries)-1].Name())
+	if err != nil || parseLastSequence(encoded) == 0 {
+		return ignoreUnavailable(err)
 	}
-	defer segment.Close()
-	if err = durable.WriteFile(filepath.Join(directory, name), segment); err == nil {
-		f.audit, err = auditarchive.OpenMirror(directory, f.Logger)
-	}
-	return err
+	return f.audit.AppendSegment(encoded)
 }

@@ -20,7 +20,6 @@ import (
 	"polaris.example/grantd/internal/base/durable"
 	"polaris.example/grantd/internal/base/filelock"
 	"polaris.example/grantd/internal/base/wait"
-	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/replica/auditarchive"
 )
@@ -71,11 +70,20 @@ type follower struct {
 	// adopted is the newest backup in the bucket of a directory that started without a generation, and adoptedNumber its generation.
 	adopted       *Description
 	adoptedNumber int
+	// auditRetryTimes has the time of the next request for each gap in audit, by its first sequence. It belongs to copyAuditSegments.
+	auditRetryTimes map[uint64]time.Time
 
 	// mutex guards the remaining fields. It is not held while a backup is taken, so the log is copied meanwhile.
 	mutex sync.Mutex
 	// current is nil before the first backup.
-	current *generation
+	current       *generation
+	currentNumber int
+	// firstContinuedNumber is the oldest generation whose backup is known to lead to the end of current.
+	// It exceeds currentNumber if current is damaged.
+	firstContinuedNumber int
+	// isVerified is true once current has been verified, after the uploads had found verifiedDamageCount damaged files.
+	isVerified          bool
+	verifiedDamageCount int64
 	// historyID is that of the last response that continued current.
 	historyID uint64
 	// backupCause says why a new generation is due, or is empty.
@@ -94,7 +102,6 @@ func Follow(ctx context.Context, cluster Cluster, options FollowOptions) (err er
 		if f.uploader, err = newUploader(options); err != nil {
 			return err
 		}
-		f.cluster = uploadReporter{cluster, f.uploader}
 	}
 	lock, err := lockDirectory(options.Directory)
 	if err != nil {
@@ -115,7 +122,8 @@ func Follow(ctx context.Context, cluster Cluster, options FollowOptions) (err er
 	}
 	if f.Once {
 		for _, step := range []func(context.Context) error{
-			f.copyLog, f.renewBackup, f.copyAuditSegments, f.uploadLog, f.uploadBackupsAndAudit, f.deleteOldGenerations,
+			f.copyLog, f.renewBackup, f.copyAuditSegments, f.uploadLog, f.uploadBackupsAndAudit,
+			f.verifyCurrentGeneration, f.reportUploadedLog, f.deleteOldGenerations,
 		} {
 			if err := step(ctx); err != nil {
 				return err
@@ -136,6 +144,9 @@ func Follow(ctx context.Context, cluster Cluster, options FollowOptions) (err er
 	})
 	group.Go(func() error {
 		return f.repeatStep(ctx, "upload the backups and the audit archive", f.uploadBackupsAndAudit, uploadInterval, maxUploadRetryDelay)
+	})
+	group.Go(func() error {
+		return f.repeatStep(ctx, "report the uploaded log", f.reportUploadedLog, logPollInterval, uploadInterval)
 	})
 	group.Go(func() error {
 		return f.repeatStep(ctx, "delete old backups", f.deleteOldGenerations, uploadInterval, maxBackupRetryDelay)
@@ -194,6 +205,8 @@ func (f *follower) openNewestGeneration() error {
 	if err == nil {
 		f.current.closeLog()
 		f.current, f.historyID, f.backupCause = newest, newest.Backup.HistoryID, ""
+		f.currentNumber = numbers[len(numbers)-1]
+		f.firstContinuedNumber = cmp.Or(f.firstContinuedNumber, f.currentNumber)
 	}
 	return err
 }
@@ -205,7 +218,7 @@ func (f *follower) copyLog(ctx context.Context) error {
 	if f.current == nil {
 		return nil
 	}
-	response, err := f.current.copyLog(ctx, f.cluster)
+	response, err := f.current.copyLog(ctx, f.cluster, f.uploader == nil && f.isVerified && !f.isCurrentDamaged())
 	if err != nil {
 		return err
 	}
@@ -222,6 +235,7 @@ func (f *follower) copyLog(ctx context.Context) error {
 			"and if this error persists, keep this directory and follow the cluster into a new one", response.ClusterId, last)
 	case response.HistoryId != f.historyID || response.Continuity == pb.ReadLogSegmentResponse_DIVERGED:
 		return fmt.Errorf("cluster %q lacks entry %s: %w", response.ClusterId, last, errOtherHistory)
+	case f.isCurrentDamaged():
 	case hasGap:
 		f.backupCause = fmt.Sprintf("no reachable voter still has the entries after %s, so the copied log has a gap", last)
 	case f.historyID != f.current.Backup.HistoryID:
@@ -236,8 +250,44 @@ func (f *follower) copyLog(ctx context.Context) error {
 	return nil
 }
 
+func (f *follower) isCurrentDamaged() bool { return f.firstContinuedNumber > f.currentNumber }
+
+func (f *follower) getDamageCount() int64 {
+	if f.uploader == nil {
+		return 0
+	}
+	return f.uploader.damageCount.Load()
+}
+
+func (f *follower) needsVerification() bool {
+	return !f.isVerified || f.verifiedDamageCount != f.getDamageCount()
+}
+
+// verifyCurrentGeneration makes a new generation due if a restore would refuse the current one.
+// It reads the files once after the start, and whenever an upload has found damage.
+func (f *follower) verifyCurrentGeneration(context.Context) error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.current == nil || !f.needsVerification() {
+		return nil
+	}
+	path, backup, last := getGenerationPath(f.Directory, f.currentNumber), f.current.Backup, f.current.getLastPosition()
+	damageCount := f.getDamageCount()
+	f.mutex.Unlock()
+	err := verifyGeneration(path, backup, last)
+	f.mutex.Lock()
+	if f.isVerified, f.verifiedDamageCount = true, damageCount; err != nil {
+		f.Logger.Error("the newest generation cannot be restored", "path", path, "error", err)
+		f.backupCause, f.firstContinuedNumber = "the last generation is damaged", f.currentNumber+1
+	}
+	return nil
+}
+
 // renewBackup starts a new generation if one is due.
 func (f *follower) renewBackup(ctx context.Context) error {
+	if err := f.verifyCurrentGeneration(ctx); err != nil {
+		return err
+	}
 	f.mutex.Lock()
 	cause := f.backupCause
 	f.mutex.Unlock()
@@ -254,7 +304,7 @@ func (f *follower) renewBackup(ctx context.Context) error {
 	if len(next.Backup.SignerKey) == 0 {
 		return fmt.Errorf("node %q runs version %s, which does not sign backups; upgrade it first", next.Backup.Node, next.Backup.ProgramVersion)
 	}
-	if _, err := next.copyLog(ctx, f.cluster); err != nil {
+	if _, err := next.copyLog(ctx, f.cluster, false); err != nil {
 		return err
 	}
 	if err := f.publishGeneration(ctx, next, path); err != nil {
@@ -269,7 +319,7 @@ func (f *follower) renewBackup(ctx context.Context) error {
 func (f *follower) publishGeneration(ctx context.Context, next *generation, path string) error {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if _, err := next.copyLog(ctx, f.cluster); err != nil {
+	if _, err := next.copyLog(ctx, f.cluster, false); err != nil {
 		return err
 	}
 	if f.current != nil && (next.Backup.HistoryID != f.historyID || next.getLastPosition().Index < f.current.getLastPosition().Index) {
@@ -288,9 +338,14 @@ func (f *follower) publishGeneration(ctx context.Context, next *generation, path
 	if err != nil {
 		return err
 	}
-	if err := os.Rename(path, getGenerationPath(f.Directory, slices.Max(append(numbers, f.adoptedNumber))+1)); err != nil {
+	number := slices.Max(append(numbers, f.adoptedNumber)) + 1
+	if err := os.Rename(path, getGenerationPath(f.Directory, number)); err != nil {
 		return err
 	}
+	if f.current == nil || f.current.getLastPosition().Index < next.Backup.Index {
+		f.firstContinuedNumber = number
+	}
+	f.isVerified = true
 	return errors.Join(durable.SyncDirectory(f.Directory), f.openNewestGeneration())
 }
 
@@ -303,34 +358,4 @@ func (f *follower) deleteOldGenerations(context.Context) error {
 		err = errors.Join(err, os.RemoveAll(getGenerationPath(f.Directory, number)))
 	}
 	return err
-}
-
-func (f *follower) copyAuditSegments(ctx context.Context) error {
-	f.mutex.Lock()
-	awaitsBucketSegment := f.current == nil && f.adopted != nil
-	f.mutex.Unlock()
-	if awaitsBucketSegment {
-		return nil
-	}
-	for {
-		// The segments of a cluster that does not continue the directory would displace the copied ones.
-		if err := f.copyLog(ctx); err != nil {
-			return err
-		}
-		response, err := f.cluster.ReadAuditSegment(ctx, &pb.ReadAuditSegmentRequest{AfterSequence: f.audit.GetLastSequence()})
-		if err != nil {
-			return err
-		}
-		if f.uploader != nil {
-			err = f.audit.DeleteUploadedSegments(keptAuditSegmentCount, f.uploader.hasAuditSegment)
-		} else if len(response.Segment) == 0 {
-			err = f.audit.DeleteExpiredSegments(model.TimeFromProto(response.ExpiredBefore))
-		}
-		if err != nil || len(response.Segment) == 0 {
-			return err
-		}
-		if err := f.audit.AppendSegment(response.Segment); err != nil {
-			return err
-		}
-	}
 }

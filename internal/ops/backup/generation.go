@@ -88,6 +88,36 @@ func readManifest(generation fs.FS) (stored manifest, err error) {
 	return stored, err
 }
 
+func verifyManifestFile(path string) error {
+	_, err := readManifest(os.DirFS(filepath.Dir(path)))
+	return err
+}
+
+// verifyBackupFile verifies the digest and the signature of a backup, but does not load it.
+func verifyBackupFile(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if _, err := readBackupFile(file); err != nil {
+		return fmt.Errorf("backup %s: %w", path, err)
+	}
+	return nil
+}
+
+// verifyGeneration fails unless the generation at path has an intact backup, described by backup, and its whole log up to last.
+func verifyGeneration(path string, backup Description, last storage.Position) error {
+	if err := verifyBackupFile(filepath.Join(path, backupName)); err != nil {
+		return err
+	}
+	_, err := logarchive.FindChain([]logarchive.Source{logarchive.OpenDirectory(path)}, logarchive.Query{
+		ClusterID: backup.ClusterID, Start: storage.NewPosition(backup.Index, backup.LogHash), IsTrusted: integrityOnlyPolicy.isTrusted,
+		End: &logarchive.End{Index: last.Index},
+	})
+	return err
+}
+
 func openGeneration(path string) (*generation, error) {
 	stored, err := readManifest(os.DirFS(path))
 	g := &generation{manifest: stored}
@@ -135,10 +165,12 @@ func (g *generation) getLastPosition() storage.Position {
 
 // copyLog appends segments until it has every entry that was released before the call,
 // or the cluster does not continue the generation. It returns the last response.
-func (g *generation) copyLog(ctx context.Context, cluster Cluster) (*pb.ReadLogSegmentResponse, error) {
+// Unless isFinalCopy, the voter does not count the generation's entries as copied.
+func (g *generation) copyLog(ctx context.Context, cluster Cluster, isFinalCopy bool) (*pb.ReadLogSegmentResponse, error) {
 	for targetIndex := uint64(0); ; {
 		last := g.getLastPosition()
-		response, err := cluster.ReadLogSegment(ctx, &pb.ReadLogSegmentRequest{AfterIndex: last.Index, AfterHash: last.Hash[:]})
+		request := &pb.ReadLogSegmentRequest{AfterIndex: last.Index, AfterHash: last.Hash[:], UploadIsFailing: !isFinalCopy}
+		response, err := cluster.ReadLogSegment(ctx, request)
 		if err != nil || len(response.Segment) == 0 {
 			return response, err
 		}

@@ -111,7 +111,8 @@ func (l *loader) loadInput(input Input) (report VerifyReport, err error) {
 	if err != nil {
 		return report, err
 	}
-	if err := l.output.importAuditSegments(sources.auditParents, l.disk); err != nil {
+	unavailableCount, err := l.output.importAuditSegments(sources.auditParents, l.disk)
+	if err != nil {
 		return report, err
 	}
 	// An offline backup's log tail can have acknowledged entries, so it is dropped only if the archive replaces or extends it,
@@ -130,7 +131,7 @@ func (l *loader) loadInput(input Input) (report VerifyReport, err error) {
 		return report, fmt.Errorf("backup %s: %w", backupPath, err)
 	}
 	report.Log, err = l.applyChain(chain, input.End != nil || !l.disk.ContainsPosition(chain.End))
-	report.Log.commitIndex = commitIndex
+	report.Log.commitIndex, report.Log.UnavailableAuditSegmentCount = commitIndex, unavailableCount
 	return report, err
 }
 

@@ -14,7 +14,7 @@ import (
 )
 
 // nodeArchives writes a stopped voter's log archive and audit archive, as its replica would have.
-// A nil value writes nothing in importAuditSegments and archiveSpan.
+// A nil value only verifies in importAuditSegments, and does nothing in archiveSpan.
 type nodeArchives struct {
 	signer       logarchive.Signer
 	audit        *auditarchive.Archive
@@ -45,22 +45,26 @@ func (a *nodeArchives) getDiskOptions(clusterID string) storage.Options {
 }
 
 // importAuditSegments takes the segments up to the disk's state. Applying the log produces the later records again.
-func (a *nodeArchives) importAuditSegments(parents []objectstore.Location, disk *storage.Disk) error {
-	if a == nil {
-		return nil
-	}
+// It returns the number of segments that it has omitted because a retention has made them unavailable.
+func (a *nodeArchives) importAuditSegments(parents []objectstore.Location, disk *storage.Disk) (unavailableCount int, err error) {
 	var sources []*auditarchive.Copy
 	for _, parent := range parents {
-		if source, err := openAuditCopy(parent); err == nil {
+		if source, err := openAuditCopy(parent); err != nil {
+			return 0, err
+		} else if source != nil {
 			sources = append(sources, source)
-		} else if !errors.Is(err, errNoAuditArchive) {
-			return err
 		}
 	}
-	if len(sources) == 0 {
-		return nil
+	lastSequence := disk.GetMachine().GetSummary().GetAuditHead().LastSequence
+	if a == nil || len(sources) == 0 {
+		err = auditarchive.VerifyImport(sources, lastSequence)
+	} else {
+		err = a.audit.ImportSegments(sources, lastSequence)
 	}
-	return a.audit.ImportSegments(sources, disk.GetMachine().GetSummary().GetAuditHead().LastSequence)
+	for _, source := range sources {
+		unavailableCount += source.GetUnavailableCount()
+	}
+	return unavailableCount, err
 }
 
 // archiveSpan archives the entries that disk has just applied, and the audit records that are due.
@@ -94,7 +98,11 @@ func (a *nodeArchives) closeLog() {
 	}
 }
 
-func (a *nodeArchives) removeNewDirectories() (err error) {
+// removeNewFiles undoes a refused restore.
+func (a *nodeArchives) removeNewFiles() (err error) {
+	if a.log != nil {
+		err = a.log.RemoveCreatedFiles()
+	}
 	for _, directory := range a.newDirectories {
 		err = errors.Join(err, os.RemoveAll(directory))
 	}

@@ -66,7 +66,7 @@ func Restore(options RestoreOptions) (report RestoreReport, err error) {
 	err = useDisk(settings.DataDirectory, l.output.getDiskOptions(options.ClusterID), false, func(disk *storage.Disk) (err error) {
 		l.disk = disk
 		if report, err = options.restoreDisk(l, settings, &restore); err != nil {
-			err = errors.Join(err, l.output.removeNewDirectories())
+			err = errors.Join(err, l.output.removeNewFiles())
 		}
 		return err
 	})

@@ -1,25 +1,24 @@
 package backup
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path"
 	"path/filepath"
-	"slices"
-	"strings"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/ops/objectstore"
 	"polaris.example/grantd/internal/replica/auditarchive"
-	"polaris.example/grantd/internal/replica/logarchive"
+	"polaris.example/grantd/internal/storage"
 )
 
 const (
@@ -31,16 +30,27 @@ const (
 	keptAuditSegmentCount = 1000
 )
 
-// uploader copies the directory of Follow to a bucket, in the same layout. It deletes only objects whose content another object has.
-// journal/decisions/object-storage.md has the reasoning.
+// errFileRejected leaves a file pending without a failure, because another file can take its name.
+var errFileRejected = errors.New("the file is damaged, and was moved away")
+
+// uploader copies the directory of Follow to a bucket, in the same layout. It uploads only what it has verified,
+// and replaces or deletes only an object whose content another one has. journal/decisions/object-storage.md has the reasoning.
 type uploader struct {
 	directory string
 	bucket    objectstore.Location
-	objects   objectList
+	objects   *objectList
+	logger    *slog.Logger
 	// The log has its own goroutine, so that a large backup does not delay it.
-	isLogFailing, isBackupFailing atomic.Bool
-	// Every generation below closedNumber has its whole log in the bucket, and none up to backupNumber lacks its backup there.
-	closedNumber, backupNumber atomic.Int64
+	isBackupFailing atomic.Bool
+	// Every generation below closedNumber has its whole log in the bucket, and none up to backupNumber has a backup left to upload.
+	// storedBackupNumber is the last generation whose backup is in the bucket.
+	closedNumber, backupNumber, storedBackupNumber atomic.Int64
+	// damageCount counts the damaged backups and log files that uploads have found.
+	damageCount atomic.Int64
+	// unreportedPosition is the last uploaded entry, or nil if reportUploadedLog has taken it.
+	unreportedPosition atomic.Pointer[storage.Position]
+	// growingFile is the log file whose first sizeBytes are uploaded as parts. It belongs to the goroutine of uploadLog.
+	growingFile localFile
 }
 
 func newUploader(options FollowOptions) (*uploader, error) {
@@ -48,28 +58,12 @@ func newUploader(options FollowOptions) (*uploader, error) {
 	if err == nil && !bucket.IsRemote() {
 		err = fmt.Errorf("--upload is %q, expected s3://BUCKET/PREFIX", options.Upload)
 	}
-	return &uploader{directory: options.Directory, bucket: bucket}, err
-}
-
-// uploadReporter stops the voters' copied index while an upload fails, so that the alert on that index fires.
-type uploadReporter struct {
-	Cluster
-	uploader *uploader
-}
-
-func (r uploadReporter) ReadLogSegment(ctx context.Context, request *pb.ReadLogSegmentRequest) (*pb.ReadLogSegmentResponse, error) {
-	request.UploadIsFailing = r.uploader.isLogFailing.Load() || r.uploader.isBackupFailing.Load()
-	return r.Cluster.ReadLogSegment(ctx, request)
+	return &uploader{directory: options.Directory, bucket: bucket, objects: newObjectList(), logger: options.Logger}, err
 }
 
 // mayDeleteGeneration keeps the newest generation that the bucket has, because its manifest proves that the prefix is this directory's.
 func (u *uploader) mayDeleteGeneration(number int) bool {
-	return int64(number) < min(u.closedNumber.Load(), u.backupNumber.Load())
-}
-
-func (u *uploader) hasAuditSegment(name string) bool {
-	_, exists := u.objects.findSize(path.Join(auditarchive.DirectoryName, name))
-	return exists
+	return int64(number) < min(u.closedNumber.Load(), u.storedBackupNumber.Load())
 }
 
 // localFile has a name relative to the directory, with slashes.
@@ -97,35 +91,20 @@ func (u *uploader) listFiles(subdirectory string, isSelected func(name string) b
 	return files, err
 }
 
-// uploadRange stores the bytes of file from offset as objectName.
-func (u *uploader) uploadRange(ctx context.Context, file localFile, offset int64, objectName string) error {
-	opened, err := os.Open(filepath.Join(u.directory, file.name))
+func (u *uploader) measureFile(name string) (localFile, error) {
+	information, err := os.Stat(filepath.Join(u.directory, name))
 	if err != nil {
-		return err
+		return localFile{}, err
 	}
-	defer opened.Close()
-	sizeBytes := file.sizeBytes - offset
-	if err = u.bucket.PutObject(ctx, objectName, io.NewSectionReader(opened, offset, sizeBytes), sizeBytes); err == nil {
-		u.objects.setSize(objectName, sizeBytes)
+	return localFile{name, information.Size()}, nil
+}
+
+func (u *uploader) putObject(ctx context.Context, name string, content []byte) error {
+	err := u.bucket.PutObject(ctx, name, bytes.NewReader(content), int64(len(content)))
+	if err == nil {
+		u.objects.setSize(name, int64(len(content)))
 	}
 	return err
-}
-
-func (u *uploader) isUploaded(file localFile) bool {
-	sizeBytes, exists := u.objects.findSize(file.name)
-	return exists && sizeBytes == file.sizeBytes
-}
-
-// uploadFiles stores the files that the bucket lacks. They never change.
-func (u *uploader) uploadFiles(ctx context.Context, files ...localFile) error {
-	group, groupContext := errgroup.WithContext(ctx)
-	group.SetLimit(parallelUploadCount)
-	for _, file := range files {
-		if groupContext.Err() == nil && !u.isUploaded(file) {
-			group.Go(func() error { return u.uploadRange(groupContext, file, 0, file.name) })
-		}
-	}
-	return errors.Join(group.Wait(), ctx.Err())
 }
 
 func (u *uploader) deleteObject(ctx context.Context, name string) error {
@@ -136,76 +115,70 @@ func (u *uploader) deleteObject(ctx context.Context, name string) error {
 	return err
 }
 
-// uploadLog stores each generation's manifest and log. The bucket receives the growing file in parts, which the whole file replaces later.
-func (f *follower) uploadLog(ctx context.Context) (err error) {
-	u := f.uploader
-	if u == nil {
+func ignoreUnavailable(err error) error {
+	if auditarchive.IsUnavailable(err) {
 		return nil
 	}
-	defer func() { u.isLogFailing.Store(err != nil) }()
-	numbers, err := listGenerations(os.DirFS(u.directory))
-	if err != nil || len(numbers) == 0 {
-		return err
-	}
-	if err := u.loadObjects(numbers); err != nil {
-		return err
-	}
-	// Another directory may have continued the bucket since the last generation.
-	if int64(numbers[len(numbers)-1]) > u.closedNumber.Load() {
-		if err := u.checkNewestGeneration(numbers); err != nil {
-			return err
-		}
-	}
-	for index, number := range numbers {
-		if int64(number) < u.closedNumber.Load() {
-			continue
-		}
-		// No segment is half written while the mutex is held.
-		f.mutex.Lock()
-		files, err := u.listFiles(
-			getGenerationName(number),
-			func(name string) bool { return name == manifestName || logarchive.IsFileName(name) },
-		)
-		f.mutex.Unlock()
-		if err != nil {
-			return err
-		}
-		if err := u.uploadGenerationLog(ctx, files, index == len(numbers)-1); err != nil {
-			return err
-		}
-		u.closedNumber.Store(int64(number))
-	}
-	return nil
+	return err
 }
 
-// uploadGenerationLog takes a generation's log files, followed by its manifest. If isCurrent, the last log file can grow.
-func (u *uploader) uploadGenerationLog(ctx context.Context, files []localFile, isCurrent bool) error {
-	if len(files) == 0 {
-		return nil
-	}
-	closed, manifestFile := files[:len(files)-1], files[len(files)-1]
-	if err := u.uploadFiles(ctx, manifestFile); err != nil {
-		return err
-	}
-	var growing localFile
-	if isCurrent && len(closed) > 0 {
-		closed, growing = closed[:len(closed)-1], closed[len(closed)-1]
-	}
-	if err := u.uploadFiles(ctx, closed...); err != nil {
-		return err
-	}
-	var offset int64
-	for growing.name != "" {
-		sizeBytes, _ := u.objects.findSize(logarchive.GetPartName(growing.name, offset))
-		if sizeBytes == 0 {
-			break
+func (u *uploader) isUploaded(file localFile) bool {
+	sizeBytes, exists := u.objects.findSize(file.name)
+	return exists && sizeBytes == file.sizeBytes
+}
+
+func (u *uploader) isPending(file localFile) bool {
+	return !u.isUploaded(file) && !u.objects.isProcessed(file)
+}
+
+// uploadFiles calls upload for the files that the bucket may lack, until it has succeeded once. The files never grow.
+func (u *uploader) uploadFiles(ctx context.Context, files []localFile, upload func(context.Context, localFile) error) error {
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(parallelUploadCount)
+	for _, file := range files {
+		if groupContext.Err() != nil || !u.isPending(file) {
+			continue
 		}
-		offset += sizeBytes
+		group.Go(func() error {
+			err := upload(groupContext, file)
+			if errors.Is(err, errFileRejected) {
+				return nil
+			} else if err == nil && !u.isUploaded(file) {
+				u.objects.markProcessed(file)
+			}
+			return err
+		})
 	}
-	if offset >= growing.sizeBytes {
-		return nil
+	return errors.Join(group.Wait(), ctx.Err())
+}
+
+// uploadVerifiedFile stores a file of a generation unless it is absent or damaged, and reports whether the bucket then has it.
+// It replaces only a shorter object.
+func (u *uploader) uploadVerifiedFile(ctx context.Context, number int, name string, verify func(path string) error) (bool, error) {
+	name = path.Join(getGenerationName(number), name)
+	file, err := u.measureFile(name)
+	sizeBytes, exists := u.objects.findSize(name)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return exists, nil
+	case err != nil || exists && sizeBytes >= file.sizeBytes || u.objects.isProcessed(file):
+		return exists, err
 	}
-	return u.uploadRange(ctx, growing, offset, logarchive.GetPartName(growing.name, offset))
+	if err := verify(filepath.Join(u.directory, name)); err != nil {
+		u.logger.Error("not uploading a damaged file", "path", filepath.Join(u.directory, name), "error", err)
+		u.objects.markProcessed(file)
+		u.damageCount.Add(1)
+		return exists, nil
+	}
+	opened, err := os.Open(filepath.Join(u.directory, name))
+	if err != nil {
+		return false, err
+	}
+	defer opened.Close()
+	if err = u.bucket.PutObject(ctx, name, io.NewSectionReader(opened, 0, file.sizeBytes), file.sizeBytes); err == nil {
+		u.objects.setSize(name, file.sizeBytes)
+	}
+	return err == nil, err
 }
 
 // uploadBackupsAndAudit stores everything that uploadLog does not, and deletes the parts of the log files that the bucket has whole.
@@ -216,7 +189,7 @@ func (f *follower) uploadBackupsAndAudit(ctx context.Context) (err error) {
 		return nil
 	}
 	defer func() { u.isBackupFailing.Store(err != nil) }()
-	return errors.Join(u.uploadAuditSegments(ctx), u.uploadBackups(ctx), u.deleteReplacedParts(ctx))
+	return errors.Join(u.uploadAuditSegments(ctx, f.audit), u.uploadBackups(ctx), u.deleteReplacedParts(ctx))
 }
 
 // uploadBackups stores a backup only after the log of its generation, so that a restore from it loses no uploaded entry.
@@ -226,46 +199,13 @@ func (u *uploader) uploadBackups(ctx context.Context) error {
 		if int64(number) <= u.backupNumber.Load() || int64(number) > u.closedNumber.Load() {
 			continue
 		}
-		files, err := u.listFiles(getGenerationName(number), func(name string) bool { return name == backupName })
-		if err == nil {
-			err = u.uploadFiles(ctx, files...)
-		}
+		isStored, err := u.uploadVerifiedFile(ctx, number, backupName, verifyBackupFile)
 		if err != nil {
 			return err
 		}
-		u.backupNumber.Store(int64(number))
+		if u.backupNumber.Store(int64(number)); isStored {
+			u.storedBackupNumber.Store(int64(number))
+		}
 	}
 	return err
-}
-
-func (u *uploader) uploadAuditSegments(ctx context.Context) error {
-	rejectedDirectory := path.Join(auditarchive.DirectoryName, auditarchive.RejectedDirectoryName)
-	rejected, err := u.listFiles(rejectedDirectory, func(string) bool { return true })
-	if err != nil {
-		return err
-	}
-	// A rejected file has its former name and a time as the extension. Its former object leaves the archive too.
-	for _, file := range slices.DeleteFunc(rejected, u.isUploaded) {
-		formerName := strings.TrimSuffix(path.Base(file.name), path.Ext(file.name))
-		if err := u.deleteObject(ctx, path.Join(auditarchive.DirectoryName, formerName)); err != nil {
-			return err
-		}
-		if err := u.uploadFiles(ctx, file); err != nil {
-			return err
-		}
-	}
-	segments, err := u.listFiles(auditarchive.DirectoryName, auditarchive.IsSegmentName)
-	if err != nil {
-		return err
-	}
-	return u.uploadFiles(ctx, segments...)
-}
-
-func (u *uploader) deleteReplacedParts(ctx context.Context) error {
-	var group errgroup.Group
-	group.SetLimit(parallelUploadCount)
-	for _, name := range u.objects.listReplacedParts() {
-		group.Go(func() error { return u.deleteObject(ctx, name) })
-	}
-	return group.Wait()
 }

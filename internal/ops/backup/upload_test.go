@@ -13,7 +13,6 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/base/testutil"
-	"polaris.example/grantd/internal/ops/objectstore"
 	"polaris.example/grantd/test/objectstoretest"
 )
 
@@ -45,9 +44,7 @@ func (s *uploadScenario) requireCurrentBucket() {
 }
 
 func (s *uploadScenario) countObjects(pattern string) int {
-	bucket, err := objectstore.ParseLocation(s.options.Upload)
-	testutil.RequireNoError(s, err)
-	names, err := fs.Glob(bucket, pattern)
+	names, err := fs.Glob(s.openBucket(), pattern)
 	testutil.RequireNoError(s, err)
 	return len(names)
 }
@@ -64,14 +61,21 @@ func TestUpload(t *testing.T) {
 		name, value, _ := strings.Cut(pair, "=")
 		t.Setenv(name, value)
 	}
-	for name, run := range map[string]func(*uploadScenario){
+	scenarios := map[string]func(*uploadScenario){
 		"the bucket restores a voter":               checkRestoreFromBucket,
 		"a log file replaces its parts":             checkPartsAreReplaced,
 		"an outage deletes nothing and is reported": checkOutage,
 		"a backup's failure loses no entry":         checkFailedBackupUpload,
 		"a new directory continues the bucket":      checkNewDirectory,
 		"another cluster is refused":                checkOtherCluster,
-	} {
+		"a late completion replaces no part":        checkLateCompletion,
+		"only a stored index is reported":           checkCopiedIndex,
+		"a restored directory continues the bucket": checkRestoredDirectory,
+		"a verification outlasts the parts":         checkVerificationBesideUpload,
+		"parts of version 0.5.0 are replaced":       checkPartsOfEarlierVersion,
+	}
+	addDamageScenarios(scenarios)
+	for name, run := range scenarios {
 		t.Run(name, func(t *testing.T) {
 			server.SetRefusal(nil)
 			s := &uploadScenario{newTestVoter(t, 1), server, newFollowOptions(t.TempDir())}
@@ -108,15 +112,10 @@ func checkRestoreFromBucket(s *uploadScenario) {
 }
 
 func checkPartsAreReplaced(s *uploadScenario) {
-	uploader, err := newUploader(s.options)
-	testutil.RequireNoError(s, err)
-	f := &follower{FollowOptions: s.options, cluster: s.testVoter, uploader: uploader}
-	testutil.RequireNoError(s, f.openNewestGeneration())
+	f := s.newFollower()
 	for number := range 3 {
 		s.issueGrant(fmt.Sprint("user", number))
-		for _, step := range []func(context.Context) error{f.copyLog, f.uploadLog, f.uploadLog, f.uploadBackupsAndAudit} {
-			testutil.RequireNoError(s, step(s.Context()))
-		}
+		s.runSteps(f.copyLog, f.uploadLog, f.uploadLog, f.uploadBackupsAndAudit)
 		s.requireCurrentBucket()
 	}
 	f.current.closeLog()

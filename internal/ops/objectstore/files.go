@@ -1,7 +1,6 @@
 package objectstore
 
 import (
-	"context"
 	"errors"
 	"io"
 	"io/fs"
@@ -27,6 +26,16 @@ func (l Location) Open(name string) (fs.File, error) {
 		return os.Open(l.Join(name).path)
 	}
 	return &remoteFile{location: l.Join(name)}, nil
+}
+
+// ReadFile implements fs.ReadFileFS, with a single request.
+func (l Location) ReadFile(name string) ([]byte, error) {
+	file, err := l.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return io.ReadAll(file)
 }
 
 // Stat implements fs.StatFS. A prefix is a directory if it has an object.
@@ -57,9 +66,11 @@ func (l Location) ReadDir(name string) ([]fs.DirEntry, error) {
 // listEntries returns at most maxCount entries, or all if that is 0.
 func (l Location) listEntries(maxCount int) (entries []fs.DirEntry, err error) {
 	options := minio.ListObjectsOptions{Prefix: strings.TrimPrefix(l.path+"/", "./")}
-	for object := range l.client.ListObjectsIter(context.Background(), l.bucket, options) {
-		if object.Err != nil {
-			return nil, object.Err
+	stall := startStallTimer(l.stallTimeout)
+	defer stall.endRequest()
+	for object := range l.client.ListObjectsIter(stall.ctx, l.bucket, options) {
+		if stall.restartTimer(); object.Err != nil {
+			return nil, stall.pauseTimer(object.Err)
 		}
 		// Some tools create an empty object with the name of a directory.
 		if object.Key != options.Prefix {
@@ -68,7 +79,8 @@ func (l Location) listEntries(maxCount int) (entries []fs.DirEntry, err error) {
 			}
 		}
 	}
-	return entries, nil
+	// A listing that is canceled between two pages ends without an error.
+	return entries, stall.pauseTimer(nil)
 }
 
 // HasFile reports whether name exists.

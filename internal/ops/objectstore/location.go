@@ -4,6 +4,7 @@ package objectstore
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -30,10 +31,12 @@ const (
 
 // Location is a local path, or a key or prefix in a bucket.
 // As an fs.FS, it is the tree at that position, and the name "." is the position itself.
+// The read of an object in an archive tier fails with errors.ErrUnsupported.
 type Location struct {
 	// client is nil for a local path.
 	client       *minio.Client
 	bucket, path string
+	stallTimeout time.Duration
 }
 
 // ParseLocation accepts a local path or s3://BUCKET/PREFIX. The endpoint, the region and the credentials of a bucket come from
@@ -54,7 +57,7 @@ func ParseLocation(text string) (Location, error) {
 		return Location{}, fmt.Errorf(`location %q has an empty, "." or ".." element, or is not UTF-8`, text)
 	}
 	client, err := newClient()
-	return Location{client, bucket, cmp.Or(prefix, ".")}, err
+	return Location{client, bucket, cmp.Or(prefix, "."), defaultStallTimeout}, err
 }
 
 func newClient() (*minio.Client, error) {
@@ -103,15 +106,22 @@ func (l Location) PutObject(ctx context.Context, name string, content io.Reader,
 func (l Location) DeleteObject(ctx context.Context, name string) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	return l.wrapError("delete", name, l.client.RemoveObject(ctx, l.bucket, l.Join(name).path, minio.RemoveObjectOptions{}))
+	err := l.wrapError("delete", name, l.client.RemoveObject(ctx, l.bucket, l.Join(name).path, minio.RemoveObjectOptions{}))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil // Amazon S3 reports success for an absent object, but Google Cloud Storage does not.
+	}
+	return err
 }
 
 func (l Location) wrapError(operation, name string, err error) error {
 	if err == nil {
 		return nil
 	}
-	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
+	switch minio.ToErrorResponse(err).Code {
+	case minio.NoSuchKey:
 		err = fs.ErrNotExist
+	case "InvalidObjectState":
+		err = fmt.Errorf("it is in an archive tier, and must be retrieved first: %w", errors.ErrUnsupported)
 	}
 	return &fs.PathError{Op: operation, Path: l.Join(name).String(), Err: err}
 }

@@ -1,7 +1,6 @@
 package objectstore
 
 import (
-	"context"
 	"errors"
 	"io"
 	"io/fs"
@@ -20,8 +19,10 @@ type remoteFile struct {
 
 func (f *remoteFile) Stat() (fs.FileInfo, error) {
 	l := f.location
-	information, err := l.client.StatObject(context.Background(), l.bucket, l.path, minio.StatObjectOptions{})
-	return newObjectInformation(information), l.wrapError("open", ".", err)
+	stall := startStallTimer(l.stallTimeout)
+	defer stall.endRequest()
+	information, err := l.client.StatObject(stall.ctx, l.bucket, l.path, minio.StatObjectOptions{})
+	return newObjectInformation(information), l.wrapError("open", ".", stall.pauseTimer(err))
 }
 
 // requestRange requests the bytes from first to last. A last of 0 after a positive first is the end of the object.
@@ -33,11 +34,38 @@ func (f *remoteFile) requestRange(first, last int64) (io.ReadCloser, error) {
 		}
 	}
 	l := f.location
-	body, _, _, err := minio.Core{Client: l.client}.GetObject(context.Background(), l.bucket, l.path, options)
-	if minio.ToErrorResponse(err).StatusCode == http.StatusRequestedRangeNotSatisfiable {
+	stall := startStallTimer(l.stallTimeout)
+	body, _, _, err := minio.Core{Client: l.client}.GetObject(stall.ctx, l.bucket, l.path, options)
+	if err == nil {
+		_ = stall.pauseTimer(nil) // The first read returns that error.
+		return responseBody{body, stall, l}, nil
+	}
+	defer stall.endRequest()
+	if (first > 0 || last > 0) && minio.ToErrorResponse(err).StatusCode == http.StatusRequestedRangeNotSatisfiable {
 		return nil, io.EOF
 	}
-	return body, l.wrapError("read", ".", err)
+	return nil, l.wrapError("read", ".", stall.pauseTimer(err))
+}
+
+// responseBody runs stall only during a Read, so the time that its reader takes does not count.
+type responseBody struct {
+	io.ReadCloser
+	stall    *stallTimer
+	location Location
+}
+
+func (b responseBody) Read(buffer []byte) (int, error) {
+	b.stall.restartTimer()
+	count, err := b.ReadCloser.Read(buffer)
+	if err = b.stall.pauseTimer(err); errors.Is(err, io.EOF) {
+		return count, io.EOF
+	}
+	return count, b.location.wrapError("read", ".", err)
+}
+
+func (b responseBody) Close() error {
+	defer b.stall.endRequest()
+	return b.ReadCloser.Close()
 }
 
 func (f *remoteFile) Read(buffer []byte) (count int, err error) {

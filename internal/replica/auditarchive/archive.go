@@ -71,6 +71,8 @@ type catalog struct {
 	// absencesByLast has the cause of each known gap, by its last sequence.
 	absencesByLast map[uint64]pb.AuditGap_Cause
 	status         *pb.AuditArchiveStatus
+	// backlogFloor is at most the floor of the first unsealed record.
+	backlogFloor model.Time
 }
 
 // findPosition returns that of the first segment that ends at or after sequence.
@@ -89,6 +91,8 @@ type Archive struct {
 	// files reads options.Directory. Its files implement io.ReaderAt.
 	files   fs.FS
 	catalog atomic.Pointer[catalog]
+	// unavailableCount counts the files that skipUnavailable has omitted.
+	unavailableCount atomic.Int64
 	// baselines ascend. They are nil until the directory has been read, and are replaced, never modified.
 	baselines atomic.Pointer[[]*savedBaseline]
 

@@ -1,6 +1,7 @@
 package auditarchive
 
 import (
+	"errors"
 	"fmt"
 	"io/fs"
 	"iter"
@@ -27,15 +28,16 @@ type Copy struct {
 func OpenCopy(files fs.FS, name string) (c *Copy, err error) {
 	c = &Copy{archive: New(Options{Directory: name, Logger: slog.New(slog.DiscardHandler)})}
 	c.archive.files = files
-	c.segments, err = c.archive.readHeaders(func(path, cause string) error {
-		return fmt.Errorf("audit segment %s is damaged: %s; move it away to continue without its records", path, cause)
-	})
+	c.segments, err = c.archive.readHeaders(newDamageError)
 	c.archive.catalog.Store(&catalog{isVoter: true, segments: c.segments})
 	return c, err
 }
 
 // IsEmpty reports whether the copy has no segment.
 func (c *Copy) IsEmpty() bool { return len(c.segments) == 0 }
+
+// GetUnavailableCount returns the number of segments that the copy has omitted because IsUnavailable was true.
+func (c *Copy) GetUnavailableCount() int { return int(c.archive.unavailableCount.Load()) }
 
 // GetLastHeader describes the newest segment of a copy that is not empty.
 func (c *Copy) GetLastHeader() *wire.SegmentHeader {
@@ -54,6 +56,21 @@ func (c *Copy) wrapError(header *wire.SegmentHeader, err error) error {
 		return nil
 	}
 	return fmt.Errorf("read audit segment %s/%s: %w", c.archive.options.Directory, getFileName(header), err)
+}
+
+// getParallelDecodeCount is low because a decoded segment takes up to about 100 MiB.
+func getParallelDecodeCount() int { return min(runtime.GOMAXPROCS(0), 8) }
+
+func (c *Copy) readVerifiedSegment(header *wire.SegmentHeader) (*decodedSegment, error) {
+	decoded, err := c.archive.decodeSegment(header)
+	if _, isReadError := errors.AsType[*fs.PathError](err); err != nil && !isReadError {
+		return nil, newDamageError(c.archive.options.Directory+"/"+getFileName(header), err.Error())
+	}
+	return decoded, c.wrapError(header, err)
+}
+
+func newDamageError(path, cause string) error {
+	return fmt.Errorf("audit segment %s is damaged: %s; move it away to continue without its records", path, cause)
 }
 
 // QueryAudit returns one page of events, as a cluster does for an auditor. It fails if it cannot read a segment.
@@ -93,14 +110,13 @@ func (s *searchedCopy) SearchSegment(header *wire.SegmentHeader, keys audit.Sear
 // ReadRecords yields the records from firstSequence with their hashes, oldest first. An error is the last element.
 func (c *Copy) ReadRecords(firstSequence uint64) iter.Seq2[*pb.AuditRecord, error] {
 	return func(yield func(*pb.AuditRecord, error) bool) {
-		// A decoded segment takes up to about 100 MiB.
-		for batch := range slices.Chunk(c.segments[findPosition(c.segments, firstSequence):], min(runtime.GOMAXPROCS(0), 8)) {
+		for batch := range slices.Chunk(c.segments[findPosition(c.segments, firstSequence):], getParallelDecodeCount()) {
 			var group errgroup.Group
 			decoded := make([]*decodedSegment, len(batch))
 			for index, s := range batch {
 				group.Go(func() (err error) {
-					decoded[index], err = c.archive.decodeSegment(s.SegmentHeader)
-					return c.wrapError(s.SegmentHeader, err)
+					decoded[index], err = c.readVerifiedSegment(s.SegmentHeader)
+					return err
 				})
 			}
 			if err := group.Wait(); err != nil {

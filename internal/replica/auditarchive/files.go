@@ -36,9 +36,20 @@ const (
 // IsSegmentName reports whether name is that of a segment's file.
 func IsSegmentName(name string) bool { return strings.HasSuffix(name, segmentSuffix) }
 
-func getFileName(header *wire.SegmentHeader) string {
-	return fmt.Sprintf("%020d%s", header.FirstSequence, segmentSuffix)
+// GetSegmentName returns the name of the file whose first record has firstSequence.
+func GetSegmentName(firstSequence uint64) string {
+	return fmt.Sprintf("%020d%s", firstSequence, segmentSuffix)
 }
+
+// ParseSegmentName is the inverse of GetSegmentName. It returns 0 for any other name.
+func ParseSegmentName(name string) (firstSequence uint64) {
+	if _, err := fmt.Sscanf(name, "%d", &firstSequence); err != nil || name != GetSegmentName(firstSequence) {
+		return 0
+	}
+	return firstSequence
+}
+
+func getFileName(header *wire.SegmentHeader) string { return GetSegmentName(header.FirstSequence) }
 
 func (a *Archive) getPath(header *wire.SegmentHeader) string {
 	return filepath.Join(a.options.Directory, getFileName(header))
@@ -52,7 +63,21 @@ func (a *Archive) listSegments() ([]*segment, error) {
 	return a.readHeaders(a.rejectFile)
 }
 
-// readHeaders returns the valid segments in ascending order, and calls reject for each other file.
+// IsUnavailable reports whether err means that a retention has deleted a listed file, or moved it to a tier that cannot be read.
+func IsUnavailable(err error) bool {
+	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, errors.ErrUnsupported)
+}
+
+// skipUnavailable counts the file whose read has returned err, and returns nil, if that file is unavailable.
+func (a *Archive) skipUnavailable(err error) error {
+	if !IsUnavailable(err) {
+		return err
+	}
+	a.unavailableCount.Add(1)
+	return nil
+}
+
+// readHeaders returns the valid segments in ascending order, and calls reject for each other file that is available.
 func (a *Archive) readHeaders(reject func(path, cause string) error) (segments []*segment, err error) {
 	entries, err := fs.ReadDir(a.files, ".")
 	if err != nil {
@@ -65,9 +90,12 @@ func (a *Archive) readHeaders(reject func(path, cause string) error) (segments [
 	for index := 0; index < len(entries) && ctx.Err() == nil; index++ {
 		group.Go(func() error {
 			start, sizeBytes, err := a.readFileStart(entries[index])
+			if err != nil {
+				return a.skipUnavailable(err)
+			}
 			listed[index].SegmentHeader, headerErrors[index] = audit.ReadSegmentHeader(bytes.NewReader(start))
 			listed[index].sizeBytes = sizeBytes
-			return err
+			return nil
 		})
 	}
 	if err := group.Wait(); err != nil {
@@ -75,6 +103,9 @@ func (a *Archive) readHeaders(reject func(path, cause string) error) (segments [
 	}
 	for index, entry := range entries {
 		header, headerError := listed[index].SegmentHeader, headerErrors[index]
+		if header == nil {
+			continue
+		}
 		if headerError == nil && (entry.Name() != getFileName(header) || header.FirstSequence <= getSealedSequence(segments)) {
 			headerError = fmt.Errorf("records %d to %d do not match its name, or overlap another segment", header.FirstSequence, header.LastSequence)
 		}

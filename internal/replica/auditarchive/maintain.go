@@ -306,6 +306,6 @@ func (m *maintainer) publishCatalog(stepError error) (fetchable []gap) {
 			status.FetchingRecordCount += recordCount
 		}
 	}
-	m.catalog.Store(&catalog{m.summary.GetAuditHead().HistoryID, true, m.segments, absencesByLast, status})
+	m.catalog.Store(&catalog{m.summary.GetAuditHead().HistoryID, true, m.segments, absencesByLast, status, m.backlog.Floor})
 	return fetchable
 }

@@ -2,7 +2,7 @@ package auditarchive
 
 import (
 	"cmp"
-	"io"
+	"context"
 	"os"
 	"slices"
 
@@ -15,48 +15,64 @@ import (
 
 // The methods in this file replace Run while a restore builds a data directory.
 
-// ImportSegments links or copies into the archive the segments of sources that start at or before lastSequence.
-// Each voter chooses its own segment boundaries, so it prefers the source with the most records, and skips overlapping segments.
+// selectedSegment is a segment that a restore takes from source.
+type selectedSegment struct {
+	*wire.SegmentHeader
+	source *Copy
+}
+
+// visitSelectedSegments verifies the segments of sources that start at or before lastSequence and overlap none of present,
+// and calls visit for each, concurrently. Each voter chooses its own segment boundaries,
+// so it prefers the source with the most records, and skips overlapping segments.
+func visitSelectedSegments(sources []*Copy, lastSequence uint64, present []*segment, visit func(selectedSegment, []byte) error) error {
+	byRecordCount := func(x, y *Copy) int { return cmp.Compare(y.countRecords(), x.countRecords()) }
+	group, ctx := errgroup.WithContext(context.Background())
+	group.SetLimit(getParallelDecodeCount())
+	for _, source := range slices.SortedStableFunc(slices.Values(sources), byRecordCount) {
+		for _, added := range source.segments {
+			position := findPosition(present, added.FirstSequence)
+			if ctx.Err() != nil || added.FirstSequence > lastSequence ||
+				position < len(present) && present[position].FirstSequence <= added.LastSequence {
+				continue
+			}
+			group.Go(func() error {
+				decoded, err := source.readVerifiedSegment(added.SegmentHeader)
+				if err != nil {
+					return source.archive.skipUnavailable(err)
+				}
+				return visit(selectedSegment{added.SegmentHeader, source}, decoded.encoded)
+			})
+			present = slices.Insert(present, position, added)
+		}
+	}
+	return group.Wait()
+}
+
+// VerifyImport fails if ImportSegments would refuse sources for an empty archive.
+func VerifyImport(sources []*Copy, lastSequence uint64) error {
+	return visitSelectedSegments(sources, lastSequence, nil, func(selectedSegment, []byte) error { return nil })
+}
+
+// ImportSegments verifies the segments of sources that start at or before lastSequence, and links or copies them into the archive.
 func (a *Archive) ImportSegments(sources []*Copy, lastSequence uint64) error {
 	present, err := a.listSegments()
 	if err != nil {
 		return err
 	}
-	byRecordCount := func(x, y *Copy) int { return cmp.Compare(y.countRecords(), x.countRecords()) }
-	var group errgroup.Group
-	group.SetLimit(parallelHeaderCount)
-	for _, source := range slices.SortedStableFunc(slices.Values(sources), byRecordCount) {
-		for _, added := range source.segments {
-			position := findPosition(present, added.FirstSequence)
-			if added.FirstSequence > lastSequence || position < len(present) && present[position].FirstSequence <= added.LastSequence {
-				continue
-			}
-			group.Go(func() error { return source.linkOrCopySegment(added.SegmentHeader, a.getPath(added.SegmentHeader)) })
-			present = slices.Insert(present, position, added)
-		}
-	}
-	return cmp.Or(group.Wait(), durable.SyncDirectory(a.options.Directory))
+	return cmp.Or(visitSelectedSegments(sources, lastSequence, present, a.linkOrCopySegment), durable.SyncDirectory(a.options.Directory))
 }
 
-func (c *Copy) linkOrCopySegment(header *wire.SegmentHeader, targetPath string) error {
-	if os.Link(c.archive.getPath(header), targetPath) == nil {
-		return nil
+func (a *Archive) linkOrCopySegment(s selectedSegment, encoded []byte) error {
+	targetPath := a.getPath(s.SegmentHeader)
+	if os.Link(s.source.archive.getPath(s.SegmentHeader), targetPath) == nil {
+		return durable.SyncFile(targetPath) // The tool that has copied the source to this machine may not have synced it.
 	}
-	source, err := c.archive.files.Open(getFileName(header))
-	if err != nil {
-		return err
-	}
-	defer source.Close()
 	// durable.WriteFile has one temporary name in a directory, so concurrent copies cannot use it.
-	target, err := os.OpenFile(targetPath+".copy", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
-	if err != nil {
+	copyPath := targetPath + ".copy"
+	if err := cmp.Or(os.WriteFile(copyPath, encoded, 0o600), durable.SyncFile(copyPath)); err != nil {
 		return err
 	}
-	_, err = io.Copy(target, source)
-	if err = cmp.Or(err, target.Sync(), target.Close()); err != nil {
-		return err
-	}
-	return os.Rename(target.Name(), targetPath)
+	return os.Rename(copyPath, targetPath)
 }
 
 // SealDueRecords seals every segment that is due in the state of reader. It deletes no segment by age or size.
@@ -65,7 +81,9 @@ func (a *Archive) SealDueRecords(reader *queries.Reader) error {
 	m.summary = reader.GetSummary()
 	for {
 		isDue, err := m.readDueRecords(reader.OpenAuditLog())
-		m.catalog.Store(&catalog{historyID: m.summary.GetAuditHead().HistoryID, isVoter: true, segments: m.segments})
+		m.catalog.Store(
+			&catalog{historyID: m.summary.GetAuditHead().HistoryID, isVoter: true, segments: m.segments, backlogFloor: m.backlog.Floor},
+		)
 		if err != nil || !isDue {
 			return err
 		}

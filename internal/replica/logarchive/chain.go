@@ -17,7 +17,11 @@ import (
 	"polaris.example/grantd/internal/wire"
 )
 
-const finalDamageProblem = "is damaged at its end, so it may have had later entries"
+const (
+	finalDamageProblem = "is damaged at its end, so it may have had later entries"
+	// maxSearchCount bounds the repetitions of a search during which parts are deleted.
+	maxSearchCount = 5
+)
 
 // End is an operator's choice of the last entry to apply.
 type End struct {
@@ -66,7 +70,17 @@ type Chain struct {
 // FindChain returns the entries in sources that continue query.Start. Without query.End, it fails if the
 // sources show that a later entry exists: after a gap, after damage, or in another history that is not older than the state.
 func FindChain(sources []Source, query Query) (*Chain, error) {
-	s := search{Query: query}
+	for attemptCount := 1; ; attemptCount++ {
+		s := search{Query: query}
+		chain, err := s.findChain(sources)
+		if attemptCount == maxSearchCount || !slices.ContainsFunc(s.files, func(f *file) bool { return f.isDeleted.Load() }) {
+			return chain, err
+		}
+	}
+}
+
+func (s *search) findChain(sources []Source) (*Chain, error) {
+	query := s.Query
 	filesBySource := make([][]*file, len(sources))
 	for index, source := range sources {
 		files, err := scanSource(source, query.IsTrusted)
@@ -320,18 +334,23 @@ func NewUntrustedSignerError(node string, publicKey []byte) error {
 // A segment's Span can be a part of what its Header describes.
 func (c *Chain) ReadSegments() iter.Seq2[*Segment, error] {
 	return func(yield func(*Segment, error) bool) {
-		afterIndex := c.Start.Index
-		for index, f := range c.files {
-			lastIndex := c.End.Index
-			if index+1 < len(c.files) {
-				lastIndex = c.files[index+1].previous.Index
+		for afterIndex, files := c.Start.Index, c.files; len(files) > 0; {
+			lastIndex, remaining := c.End.Index, files[1:]
+			if len(remaining) > 0 {
+				lastIndex = remaining[0].previous.Index
 			}
-			for segment, err := range f.readVerifiedRange(afterIndex, lastIndex) {
+			for segment, err := range files[0].readVerifiedRange(afterIndex, lastIndex) {
+				if isDeletedPart(err) {
+					if remaining, err = c.replaceParts(files); err == nil {
+						break
+					}
+				}
 				if !yield(segment, err) || err != nil {
 					return
 				}
+				afterIndex = segment.Last.Index
 			}
-			afterIndex = lastIndex
+			files = remaining
 		}
 	}
 }

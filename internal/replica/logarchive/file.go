@@ -10,6 +10,7 @@ import (
 	"os"
 	"runtime"
 	"strings"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -49,6 +50,8 @@ type file struct {
 	restoreIndexes []uint64
 	// damage is the reason why the rest of the file is unreadable, or nil.
 	damage error
+	// isDeleted is set once a read finds that the file is a part that no longer exists.
+	isDeleted atomic.Bool
 }
 
 func (f *file) String() string { return strings.TrimSuffix(f.source.Name, "/") + "/" + f.path }
@@ -64,7 +67,7 @@ func (f *file) readSegments() iter.Seq2[*Segment, error] {
 	return func(yield func(*Segment, error) bool) {
 		opened, err := f.source.Open(f.path)
 		if err != nil {
-			yield(nil, fmt.Errorf("%s cannot be read: %w", f, err))
+			yield(nil, f.markDeletedPart(fmt.Errorf("%s cannot be read: %w", f, err)))
 			return
 		}
 		defer opened.Close()
@@ -72,6 +75,9 @@ func (f *file) readSegments() iter.Seq2[*Segment, error] {
 		var last storage.Position
 		for number := 1; ; number++ {
 			if _, err := reader.Peek(1); errors.Is(err, io.EOF) {
+				return
+			} else if err != nil {
+				yield(nil, f.markDeletedPart(fmt.Errorf("%s cannot be read: %w", f, err)))
 				return
 			}
 			segment, err := ReadSegment(reader)
@@ -139,7 +145,8 @@ func scanSource(source Source, isTrusted TrustFunc) ([]*file, error) {
 			return nil
 		})
 	}
-	return files, group.Wait()
+	err = group.Wait()
+	return replaceDeletedParts(files, isTrusted), err
 }
 
 // readVerifiedRange yields the entries in (afterIndex, lastIndex], which scanFile has verified. An error is the last element.

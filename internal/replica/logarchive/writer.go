@@ -15,25 +15,13 @@ import (
 )
 
 const (
-	fileSuffix    = ".entries"
-	partSeparator = ".part-"
+	fileSuffix = ".entries"
 	// A file's name has its sequence number within its directory, and the index of its first entry.
 	fileNameFormat = "%010d-%020d" + fileSuffix
 	// A Writer closes a file at this size or age. Retention deletes whole files.
 	maxFileSize = 8 << 20
 	maxFileAge  = time.Hour
 )
-
-// GetPartName returns a name for the whole segments of the file name that start at offset. FindChain reads such a part as a file.
-func GetPartName(name string, offset int64) string {
-	return fmt.Sprintf("%s%s%010d%s", strings.TrimSuffix(name, fileSuffix), partSeparator, offset, fileSuffix)
-}
-
-// ParsePartName returns the name of the whole file if name is a result of GetPartName.
-func ParsePartName(name string) (wholeName string, isPart bool) {
-	stem, _, isPart := strings.Cut(name, partSeparator)
-	return stem + fileSuffix, isPart
-}
 
 // IsFileName reports whether name is that of an archive file.
 func IsFileName(name string) bool { return strings.HasSuffix(name, fileSuffix) }
@@ -62,6 +50,8 @@ type Writer struct {
 	directory    string
 	lastSequence uint64
 	last         storage.Position
+	// openedSequence is lastSequence as of OpenWriter.
+	openedSequence uint64
 
 	// file is nil between two files.
 	file      *os.File
@@ -78,8 +68,13 @@ func OpenWriter(directory string) (*Writer, error) {
 	w := &Writer{directory: directory}
 	for index := len(files) - 1; index >= 0 && w.last.Index == 0; index-- {
 		w.lastSequence = max(w.lastSequence, files[index].sequence)
+		// A killed writer can have left its last segment only in the page cache, and the next file must not outlast it.
+		if err := durable.SyncFile(filepath.Join(directory, files[index].Name())); err != nil {
+			return nil, err
+		}
 		w.last = scanFile(OpenDirectory(directory), files[index].Name(), nil).last
 	}
+	w.openedSequence = w.lastSequence
 	return w, err
 }
 
@@ -125,6 +120,18 @@ func (w *Writer) startFile(firstIndex uint64) error {
 		return errors.Join(err, w.discardPartialSegment())
 	}
 	return nil
+}
+
+// RemoveCreatedFiles closes w, and deletes the files that it has written.
+func (w *Writer) RemoveCreatedFiles() error {
+	files, err := listStoredFiles(w.directory)
+	err = errors.Join(err, w.Close())
+	for _, file := range files {
+		if file.sequence > w.openedSequence {
+			err = errors.Join(err, os.Remove(filepath.Join(w.directory, file.Name())))
+		}
+	}
+	return errors.Join(err, durable.SyncDirectory(w.directory))
 }
 
 // Close closes the present file. A later AppendSegment starts another.

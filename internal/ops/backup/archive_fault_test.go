@@ -1,0 +1,176 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/base/testutil"
+	"polaris.example/grantd/internal/config"
+	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/replica/auditarchive"
+)
+
+func editFile(edit func(content []byte) []byte) func(path string) error {
+	return func(path string) error {
+		content, err := os.ReadFile(path)
+		if err != nil {
+			return err
+		}
+		return os.WriteFile(path, edit(content), 0o600)
+	}
+}
+
+var fileDamages = map[string]func(path string) error{
+	"a wrong first part": editFile(func(content []byte) []byte { content[20] ^= 1; return content }),
+	"a wrong last part":  editFile(func(content []byte) []byte { content[len(content)-20] ^= 1; return content }),
+	"a truncation":       editFile(func(content []byte) []byte { return content[:len(content)-20] }),
+	"a loss":             os.Remove,
+}
+
+func TestFollowReplacesADamagedGeneration(t *testing.T) {
+	testutil.SkipInQuickSuite(t)
+	t.Parallel()
+	v, intact := newTestVoter(t, 1), t.TempDir()
+	for _, subject := range []string{"alice", "bob", "carol", "dave"} {
+		v.issueGrant(subject)
+		v.followOnce(intact)
+	}
+	for _, pattern := range []string{backupName, "*.entries"} {
+		for _, damage := range fileDamages {
+			directory := t.TempDir()
+			testutil.RequireNoError(t, os.CopyFS(directory, os.DirFS(intact)))
+			paths, _ := filepath.Glob(filepath.Join(getGenerationPath(directory, 1), pattern))
+			testutil.RequireNoError(t, damage(paths[len(paths)/2]))
+			v.followOnce(directory)
+			v.requireCurrentCopy(directory, 1, 2)
+		}
+	}
+}
+
+// skippingCluster lacks the segment after skippedSequence.
+type skippingCluster struct {
+	*testVoter
+	skippedSequence uint64
+}
+
+func (c skippingCluster) ReadAuditSegment(ctx context.Context, request *pb.ReadAuditSegmentRequest) (*pb.ReadAuditSegmentResponse, error) {
+	if request.AfterSequence == c.skippedSequence {
+		request.AfterSequence += 3
+	}
+	return c.testVoter.ReadAuditSegment(ctx, request)
+}
+
+func TestFollowFetchesTheAuditRecordsThatItsCopyLacks(t *testing.T) {
+	t.Parallel()
+	v, directory := newTestVoter(t, 1), t.TempDir()
+	v.sealAuditSegment("alice")
+	v.followOnce(directory)
+	cluster := skippingCluster{v, v.disk.GetMachine().GetSummary().GetAuditHead().LastSequence}
+	v.sealAuditSegment("bob")
+	v.sealAuditSegment("carol")
+	testutil.RequireNoError(t, Follow(t.Context(), cluster, newFollowOptions(directory)))
+	paths, _ := filepath.Glob(filepath.Join(directory, auditarchive.DirectoryName, "*.segment"))
+	v.followOnce(directory)
+	v.requireSameAuditLog(directory, "bob")
+	for _, path := range paths {
+		testutil.RequireNoError(t, fileDamages["a wrong first part"](path))
+		v.followOnce(directory)
+		v.requireSameAuditLog(directory, "bob")
+	}
+}
+
+func TestVerifyRefusesADamagedAuditSegmentAsARestoreDoes(t *testing.T) {
+	t.Parallel()
+	v, intact := newTestVoter(t, 1), t.TempDir()
+	v.sealAuditSegment("alice")
+	v.followOnce(intact)
+	v.loseDisk()
+	for _, name := range []string{"a wrong first part", "a wrong last part", "a truncation"} {
+		directory := t.TempDir()
+		testutil.RequireNoError(t, os.CopyFS(directory, os.DirFS(intact)))
+		paths, _ := filepath.Glob(filepath.Join(directory, auditarchive.DirectoryName, "*.segment"))
+		testutil.RequireNoError(t, fileDamages[name](paths[len(paths)-1]))
+		_, err := Verify(Input{BackupPath: directory}, "")
+		requireErrorText(t, err, paths[len(paths)-1], "move it away")
+		_, err = Restore(v.newRestoreOptions("restored", directory))
+		requireErrorText(t, err, paths[len(paths)-1], "move it away")
+	}
+}
+
+func TestRefusedRestoreLeavesTheLogArchiveDirectoryUnchanged(t *testing.T) {
+	t.Parallel()
+	v, directory, archiveDirectory := newTestVoter(t, 1), t.TempDir(), t.TempDir()
+	v.closeDisk()
+	testutil.RequireNoError(t, config.UpdateFile(v.getConfigPath(), func(settings *config.Config) error {
+		settings.LogArchiveDirectory = archiveDirectory
+		return nil
+	}))
+	v.openDisk()
+	_, err := v.disk.ApplyCommitted()
+	testutil.RequireNoError(t, err)
+	v.followOnce(directory)
+	v.builder.Now = model.NewTime(time.Now().Add(time.Hour))
+	v.advanceTime(0)
+	v.followOnce(directory)
+	v.loseDisk()
+	before := fmt.Sprint(readFiles(t, archiveDirectory))
+	_, err = Restore(v.newRestoreOptions("restored", directory))
+	requireErrorText(t, err, "ahead of this machine's clock")
+	testutil.RequireEqual(t, "the archive is unchanged", fmt.Sprint(readFiles(t, archiveDirectory)) == before, true)
+}
+
+// tieredFiles has one file in an archive tier.
+type tieredFiles struct {
+	fs.FS
+	archivedName string
+}
+
+func (f tieredFiles) Open(name string) (fs.File, error) {
+	if name == f.archivedName {
+		return nil, errors.ErrUnsupported
+	}
+	return f.FS.Open(name)
+}
+
+func TestAuditSegmentInAnArchiveTierIsAGap(t *testing.T) {
+	t.Parallel()
+	v := newTestVoter(t, 1)
+	v.sealAuditSegment("alice")
+	v.sealAuditSegment("bob")
+	directory := filepath.Join(v.settings.DataDirectory, auditarchive.DirectoryName)
+	archive, err := auditarchive.OpenCopy(tieredFiles{os.DirFS(directory), auditarchive.GetSegmentName(1)}, directory)
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, auditarchive.VerifyImport([]*auditarchive.Copy{archive}, math.MaxUint64))
+	testutil.RequireEqual(t, "unavailable segments", archive.GetUnavailableCount(), 1)
+	response, err := archive.QueryAudit(&pb.QueryAuditRequest{Subject: "bob"})
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, "gaps and matches", [2]int{len(response.Gaps), len(response.Matches)}, [2]int{1, 2})
+}
+
+func TestVoterSaysWhenAnotherMayHaveTheNextAuditSegment(t *testing.T) {
+	t.Parallel()
+	v := newTestVoter(t, 1)
+	v.sealAuditSegment("alice")
+	request := &pb.ReadAuditSegmentRequest{AfterSequence: v.disk.GetMachine().GetSummary().GetAuditHead().LastSequence}
+	v.issueGrant("bob")
+	requireResponse := func(isOverdue bool, firstSequence uint64) {
+		t.Helper()
+		response, err := v.ReadAuditSegment(t.Context(), request)
+		testutil.RequireNoError(t, err)
+		testutil.RequireEqual(t, "is_overdue", response.IsOverdue, isOverdue)
+		testutil.RequireEqual(t, "first_sequence", response.FirstSequence, firstSequence)
+	}
+	requireResponse(false, 0)
+	v.advanceTime(11 * time.Minute)
+	requireResponse(true, 0)
+	v.updateArchives()
+	requireResponse(false, request.AfterSequence+1)
+}
