@@ -51,6 +51,16 @@ func deleteObservations(batch kv.Batch, start, end uint64) {
 	}
 }
 
+// ScanSecurityRecords calls visit for each stored security record, oldest first. floor reflects any earlier LowerFloor.
+func (r *Reader) ScanSecurityRecords(visit func(record *pb.AuditRecord, floor model.Time)) {
+	prefix := r.Chain.security.prefix
+	r.scanRange([]byte{prefix}, []byte{prefix + 1}, func(key, value []byte) bool {
+		stored, isDecoded := r.decodeRecord(key, value)
+		visit(stored.Record, parseRecordKey(key).floor)
+		return isDecoded
+	})
+}
+
 // LowerFloor keeps the floors in the keys ascending when the time floor falls to floor. It modifies
 // r.Chain but no record, and calls visit for each stored record after floor.
 func (r *Reader) LowerFloor(writer Writer, floor model.Time, visit func(*pb.AuditRecord)) {

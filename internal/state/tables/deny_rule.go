@@ -189,15 +189,3 @@ func (w DenyRuleWriter) getMutableRules() []*pb.DenyRule {
 	}
 	return t.Summary.denyRules
 }
-
-// keepDenyRulesStarted precedes the lowering of the floor, after which a rule that has started would wait for its start again.
-func (w RestoreWriter) keepDenyRulesStarted() {
-	t := w.transaction
-	for _, rule := range t.Summary.denyRules {
-		if rule.NotBefore != nil && model.TimeFromProto(rule.NotBefore) <= t.Summary.Floor {
-			next := CopyDenyRule(rule)
-			next.NotBefore = nil
-			t.DenyRules.storeRule(rule.Name, next)
-		}
-	}
-}

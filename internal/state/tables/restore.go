@@ -70,7 +70,7 @@ func (w RestoreWriter) LowerFloor(
 ) (endedGrantCount int) {
 	t := w.transaction
 	w.storeRequestEnds()
-	w.keepDenyRulesStarted()
+	w.restoreDenyRules(floor, presentTime)
 	t.Imports.recordReclaimedImports()
 	endedGrantCount = w.endGrantsAfter(floor, presentTime)
 	w.lowerPurgeTimes(presentTime)

@@ -89,7 +89,7 @@ func (o putOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
 	if refusal = cmp.Or(refusal, checkActionCount(rule), checkCapacity(e, rule)); refusal != nil {
 		return refusal
 	}
-	e.DenyRules.DeleteDenyRules(e.Summary.HasDenyRuleExpired)
+	e.DenyRules.DeleteExpiredDenyRules()
 	e.DenyRules.PutDenyRule(rule)
 	e.Change, e.Outcome.Result = newChange(pb.Change_DENY_RULE_PUT, rule), &pb.WriteResult{DenyRule: rule}
 	return nil
