@@ -4,9 +4,12 @@ import (
 	"errors"
 	"fmt"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/model/trust"
 	"polaris.example/grantd/internal/state/access"
 	"polaris.example/grantd/internal/state/execution"
 	"polaris.example/grantd/internal/state/idempotency"
@@ -22,6 +25,8 @@ var errRestored = errors.New("the state was restored and must be opened again")
 type Restore struct {
 	// Nodes replaces the list of nodes, which may name keys that were retired since.
 	Nodes []*pb.Node
+	// Retirements are added to those of the state, which lacks the ones that followed it.
+	Retirements []*pb.ServerKeyRetirement
 	// Admin becomes an admin, and its certificate the only credential until
 	// AcceptGrants. Any other may have lost its validity or its roles since the backup.
 	Admin *wire.Caller
@@ -73,7 +78,13 @@ func (m *Machine) Restore(restore Restore, hash [32]byte) (endedGrantCount int, 
 	}
 	coldStart := &wire.ColdStart{DataLoss: true, Admins: []string{restore.Admin.GetSubject()}, CommitIndex: restore.CommitIndex}
 	cluster.ApplyColdStart(t, coldStart)
-	t.Cluster.SetNodes(restore.Nodes)
+	record := t.Cluster.NewTrustRecord(restore.Nodes)
+	for _, retirement := range restore.Retirements {
+		if !trust.HasRetirement(record, retirement) {
+			trust.RetireServerKeys(record, []*pb.ServerKeyRetirement{proto.CloneOf(retirement)})
+		}
+	}
+	t.Cluster.PutTrustRecord(record)
 	t.Policy.AddRole(access.Principal{Name: restore.Admin.GetSubject()}, access.RoleAdmin)
 	e := execution.NewRecoveryContext(t, restore.Admin)
 	e.AuditMembers(coldStart, true)

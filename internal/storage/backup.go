@@ -86,11 +86,17 @@ func (d *Disk) Restore(restore state.Restore) (entry *raftpb.Entry, endedGrantCo
 }
 
 func encodeRestore(restore state.Restore, clusterID string) *wire.RestoreRecord {
-	return &wire.RestoreRecord{ClusterId: clusterID, Nodes: restore.Nodes, Admin: restore.Admin, CommitIndex: restore.CommitIndex}
+	return &wire.RestoreRecord{
+		ClusterId:   clusterID,
+		Nodes:       restore.Nodes,
+		Admin:       restore.Admin,
+		CommitIndex: restore.CommitIndex,
+		Retirements: restore.Retirements,
+	}
 }
 
 func decodeRestore(record *wire.RestoreRecord) state.Restore {
-	return state.Restore{Nodes: record.Nodes, Admin: record.Admin, CommitIndex: record.CommitIndex}
+	return state.Restore{Nodes: record.Nodes, Admin: record.Admin, CommitIndex: record.CommitIndex, Retirements: record.Retirements}
 }
 
 func (d *Disk) applyRestore(restore state.Restore, hash [32]byte) (endedGrantCount int, err error) {

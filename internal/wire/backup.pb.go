@@ -214,9 +214,10 @@ type RestoreRecord struct {
 	// The ID of the new cluster.
 	ClusterId string `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// The remaining fields are those of state.Restore.
-	Nodes         []*grantdv1.Node `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	Admin         *Caller          `protobuf:"bytes,3,opt,name=admin,proto3" json:"admin,omitempty"`
-	CommitIndex   uint64           `protobuf:"varint,4,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	Nodes         []*grantdv1.Node                `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	Admin         *Caller                         `protobuf:"bytes,3,opt,name=admin,proto3" json:"admin,omitempty"`
+	CommitIndex   uint64                          `protobuf:"varint,4,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	Retirements   []*grantdv1.ServerKeyRetirement `protobuf:"bytes,5,rep,name=retirements,proto3" json:"retirements,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -279,6 +280,13 @@ func (x *RestoreRecord) GetCommitIndex() uint64 {
 	return 0
 }
 
+func (x *RestoreRecord) GetRetirements() []*grantdv1.ServerKeyRetirement {
+	if x != nil {
+		return x.Retirements
+	}
+	return nil
+}
+
 var File_grantd_wire_v1_backup_proto protoreflect.FileDescriptor
 
 const file_grantd_wire_v1_backup_proto_rawDesc = "" +
@@ -303,13 +311,14 @@ const file_grantd_wire_v1_backup_proto_rawDesc = "" +
 	"\bprevious\x18\x05 \x01(\v2\x1b.grantd.wire.v1.LogPositionR\bprevious\x12/\n" +
 	"\x04last\x18\x06 \x01(\v2\x1b.grantd.wire.v1.LogPositionR\x04last\x12(\n" +
 	"\x10floor_unix_nanos\x18\a \x01(\x10R\x0efloorUnixNanos\x12!\n" +
-	"\foutcome_hash\x18\b \x01(\x06R\voutcomeHash\"\xa6\x01\n" +
+	"\foutcome_hash\x18\b \x01(\x06R\voutcomeHash\"\xe8\x01\n" +
 	"\rRestoreRecord\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12%\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x0f.grantd.v1.NodeR\x05nodes\x12,\n" +
 	"\x05admin\x18\x03 \x01(\v2\x16.grantd.wire.v1.CallerR\x05admin\x12!\n" +
-	"\fcommit_index\x18\x04 \x01(\x04R\vcommitIndexB&Z$polaris.example/grantd/internal/wireb\x06proto3"
+	"\fcommit_index\x18\x04 \x01(\x04R\vcommitIndex\x12@\n" +
+	"\vretirements\x18\x05 \x03(\v2\x1e.grantd.v1.ServerKeyRetirementR\vretirementsB&Z$polaris.example/grantd/internal/wireb\x06proto3"
 
 var (
 	file_grantd_wire_v1_backup_proto_rawDescOnce sync.Once
@@ -325,23 +334,25 @@ func file_grantd_wire_v1_backup_proto_rawDescGZIP() []byte {
 
 var file_grantd_wire_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_grantd_wire_v1_backup_proto_goTypes = []any{
-	(*BackupHeader)(nil),     // 0: grantd.wire.v1.BackupHeader
-	(*LogSegmentHeader)(nil), // 1: grantd.wire.v1.LogSegmentHeader
-	(*RestoreRecord)(nil),    // 2: grantd.wire.v1.RestoreRecord
-	(*LogPosition)(nil),      // 3: grantd.wire.v1.LogPosition
-	(*grantdv1.Node)(nil),    // 4: grantd.v1.Node
-	(*Caller)(nil),           // 5: grantd.wire.v1.Caller
+	(*BackupHeader)(nil),                 // 0: grantd.wire.v1.BackupHeader
+	(*LogSegmentHeader)(nil),             // 1: grantd.wire.v1.LogSegmentHeader
+	(*RestoreRecord)(nil),                // 2: grantd.wire.v1.RestoreRecord
+	(*LogPosition)(nil),                  // 3: grantd.wire.v1.LogPosition
+	(*grantdv1.Node)(nil),                // 4: grantd.v1.Node
+	(*Caller)(nil),                       // 5: grantd.wire.v1.Caller
+	(*grantdv1.ServerKeyRetirement)(nil), // 6: grantd.v1.ServerKeyRetirement
 }
 var file_grantd_wire_v1_backup_proto_depIdxs = []int32{
 	3, // 0: grantd.wire.v1.LogSegmentHeader.previous:type_name -> grantd.wire.v1.LogPosition
 	3, // 1: grantd.wire.v1.LogSegmentHeader.last:type_name -> grantd.wire.v1.LogPosition
 	4, // 2: grantd.wire.v1.RestoreRecord.nodes:type_name -> grantd.v1.Node
 	5, // 3: grantd.wire.v1.RestoreRecord.admin:type_name -> grantd.wire.v1.Caller
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	6, // 4: grantd.wire.v1.RestoreRecord.retirements:type_name -> grantd.v1.ServerKeyRetirement
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_grantd_wire_v1_backup_proto_init() }

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "polaris.example/grantd/api/grantdv1"
 )
 
@@ -33,6 +35,14 @@ func IsServerKeyRetired(record *pb.TrustRecord, keyFingerprint []byte) bool {
 	return slices.ContainsFunc(record.GetRetirements(), func(retirement *pb.ServerKeyRetirement) bool {
 		return ContainsKey(retirement.GetKeyFingerprints(), keyFingerprint)
 	})
+}
+
+// HasRetirement reports whether adding retirement to record would change nothing for a client or a node.
+func HasRetirement(record *pb.TrustRecord, retirement *pb.ServerKeyRetirement) bool {
+	if len(retirement.GetSignature()) == 0 {
+		return !slices.ContainsFunc(retirement.GetKeyFingerprints(), func(key []byte) bool { return !IsServerKeyRetired(record, key) })
+	}
+	return slices.ContainsFunc(record.GetRetirements(), func(other *pb.ServerKeyRetirement) bool { return proto.Equal(other, retirement) })
 }
 
 // RetireServerKeys adds retirements, and removes their keys from the machines and from the earlier retirements without a signature.

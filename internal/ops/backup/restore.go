@@ -76,16 +76,27 @@ func Restore(options RestoreOptions) (report RestoreReport, err error) {
 	return report, updateConfig(options.ConfigPath, options.ClusterID, restore.Nodes)
 }
 
+func (o RestoreOptions) hasNodesFile() bool {
+	return o.NodesFrom != "" && o.NodesFrom != NodesFromBackup
+}
+
+// getTrustPath returns the file that has the trusted keys and the retired ones.
+func (o RestoreOptions) getTrustPath() string {
+	if o.hasNodesFile() {
+		return o.NodesFrom
+	}
+	return o.ConfigPath
+}
+
 func (o RestoreOptions) newLoader(settings *config.Config) (l *loader, err error) {
-	nodesPath := o.NodesFrom
-	if nodesPath == "" || nodesPath == NodesFromBackup {
-		nodesPath = o.ConfigPath
-	} else if _, err := o.selectNodes(settings, nil); err != nil {
+	if o.hasNodesFile() {
 		// An outdated file would otherwise make an authentic backup look forged.
-		return nil, err
+		if _, err := o.selectNodes(settings, nil); err != nil {
+			return nil, err
+		}
 	}
 	l = &loader{policy: trustPolicy{allowsUnsigned: o.AllowUnsigned}}
-	if l.policy.isTrusted, err = loadTrustedKeys(nodesPath, o.TrustedKeys); err != nil {
+	if l.policy.isTrusted, err = loadTrustedKeys(o.getTrustPath(), o.TrustedKeys); err != nil {
 		return nil, err
 	}
 	l.output, err = newNodeArchives(settings)
@@ -102,6 +113,9 @@ func (o RestoreOptions) restoreDisk(l *loader, settings *config.Config, restore 
 		return report, err
 	}
 	if restore.Nodes, err = o.selectNodes(settings, l.disk.GetMachine().GetSummary().Trust); err != nil {
+		return report, err
+	}
+	if restore.Retirements, err = loadMissingRetirements(o.getTrustPath(), l.disk.GetMachine().GetSummary().Trust); err != nil {
 		return report, err
 	}
 	// A voter that was down while the clocks ran ahead has no floor to lower.

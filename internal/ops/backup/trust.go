@@ -8,7 +8,9 @@ import (
 	"fmt"
 	"slices"
 
+	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/config"
+	"polaris.example/grantd/internal/model/trust"
 	"polaris.example/grantd/internal/pki"
 	"polaris.example/grantd/internal/replica/logarchive"
 	"polaris.example/grantd/internal/storage"
@@ -37,8 +39,16 @@ func loadTrustedKeys(nodesPath string, additionalKeys []string) (logarchive.Trus
 	if err := config.ReadJSON(nodesPath, &file); err != nil {
 		return nil, err
 	}
+	record, err := file.DecodeTrustRecord()
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", nodesPath, err)
+	}
 	var keys [][]byte
 	for _, node := range file.GetNodes() {
+		// During a rotation, only the record has the earlier key, which the cluster still accepts.
+		if recorded := trust.FindNode(record, node.Name); trust.SharesPeerKey(node, recorded) {
+			node = recorded
+		}
 		keys = append(keys, node.GetPeerKeys()...)
 	}
 	for _, encoded := range additionalKeys {
@@ -51,6 +61,21 @@ func loadTrustedKeys(nodesPath string, additionalKeys []string) (logarchive.Trus
 	return func(publicKey []byte) bool {
 		return slices.ContainsFunc(keys, func(key []byte) bool { return bytes.Equal(key, publicKey) })
 	}, nil
+}
+
+// loadMissingRetirements returns the retirements of server keys that the file at path has, and restored lacks.
+func loadMissingRetirements(path string, restored *pb.TrustRecord) ([]*pb.ServerKeyRetirement, error) {
+	var file config.Config
+	if err := config.ReadJSON(path, &file); err != nil || file.TrustRecord == nil {
+		return nil, err
+	}
+	// A retirement is final, so it also counts in the record of a cluster that an earlier restore has replaced.
+	file.ClusterID, file.Node = file.TrustRecord.ClusterID, ""
+	record, err := file.DecodeTrustRecord()
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return slices.DeleteFunc(record.GetRetirements(), func(r *pb.ServerKeyRetirement) bool { return trust.HasRetirement(restored, r) }), nil
 }
 
 func (p trustPolicy) checkBackupSigner(header *wire.BackupHeader) error {

@@ -147,7 +147,7 @@ func (h *ownHistory) addRecord(record *pb.AuditRecord) {
 
 func (h *ownHistory) addEventAfterLoss(event *pb.AuditEvent) {
 	write := event.GetWrite()
-	if event.ErrorReason == "" || isAbsence(event.ErrorReason) {
+	if event.ErrorReason == "" || isTargetAbsent(write, event.ErrorReason) {
 		h.executedWrites[newWriteKey(write)] = true
 	}
 	h.hadSuspension.addWrite(write)

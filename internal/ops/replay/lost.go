@@ -63,8 +63,10 @@ type lostHistory struct {
 	keepsNodeKeys map[string]bool
 	// earlierNodeKeys has the keys of the entries that a lost change replaced.
 	earlierNodeKeys [][]byte
-	imports         lostImports
-	authors         lostAuthors
+	// retirements are those of server keys in the changes of nodes.
+	retirements []*pb.ServerKeyRetirement
+	imports     lostImports
+	authors     lostAuthors
 }
 
 type userVersion struct {
@@ -141,6 +143,9 @@ func (h *lostHistory) addEvent(event *pb.AuditEvent) {
 	h.trackSuspensions(event)
 	h.trackStoredGroups(event)
 	h.trackPeople(event)
+	h.retirements = append(
+		h.retirements,
+		cmp.Or(write.GetPutNode().GetServerKeys(), write.GetRemoveNode().GetServerKeys()).GetRetirements()...)
 	switch entry, added := write.GetPutDirectoryEntry().GetEntry(), write.GetAddRole(); {
 	case entry.GetKind() == pb.DirectoryEntry_USER:
 		wasInactive := h.inactiveUserIDs[entry.EntryId] || h.lastSuspensionID == getOperationID(event)

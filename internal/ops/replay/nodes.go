@@ -3,6 +3,7 @@ package replay
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -11,7 +12,9 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/base/wait"
+	"polaris.example/grantd/internal/model/trust"
 	"polaris.example/grantd/internal/protocol/membership"
+	"polaris.example/grantd/internal/state/migration"
 )
 
 // disconnectionDelay outlasts the time for which a status shows a disconnected voter as reachable, and an election.
@@ -26,6 +29,9 @@ func (h *lostHistory) addNodeChange(request *pb.PutNodeRequest) {
 }
 
 func (h *ownHistory) addNodeChange(request *pb.PutNodeRequest) {
+	if proto.Equal(request.Node, request.ExpectedNode) {
+		return // It has changed only server keys.
+	}
 	h.changedNodeNames[request.GetNode().GetName()] = true
 	// Without expected_node, one of two peer keys is the old one of a rotation.
 	if request.ExpectedNode != nil || len(request.GetNode().GetPeerKeys()) == 1 {
@@ -100,6 +106,34 @@ func (r *replay) retireVoterKeys(ctx context.Context) error {
 			if err := r.repeatVoterChange(ctx, r.mergeLostChange(node)); err != nil {
 				return err
 			}
+		}
+	}
+	return nil
+}
+
+// retireServerKeys repeats each lost retirement of server keys, by a put that leaves the entry of a voter as it is.
+func (r *replay) retireServerKeys(ctx context.Context) error {
+	if !r.hasFormat(migration.Format5) {
+		return nil
+	}
+	for _, retirement := range r.lost.retirements {
+		status, err := r.cluster.GetStatus(ctx)
+		if err != nil {
+			return err
+		}
+		record := status.GetTrustRecord()
+		position := slices.IndexFunc(record.GetNodes(), (*pb.Node).GetVoter)
+		if position < 0 {
+			return errors.New("the cluster's status has no trust record with a voter")
+		} else if trust.HasRetirement(record, retirement) {
+			continue
+		}
+		err = r.sendBatch(ctx, []*pb.Write{{Operation: &pb.Write_PutNode{PutNode: &pb.PutNodeRequest{
+			Node: record.Nodes[position], ExpectedNode: record.Nodes[position], ExpectedGeneration: record.Generation,
+			ServerKeys: &pb.ServerKeyChange{Retirements: []*pb.ServerKeyRetirement{retirement}},
+		}}}})
+		if err != nil {
+			return err
 		}
 	}
 	return nil

@@ -5,7 +5,6 @@ import (
 	"strings"
 
 	pb "polaris.example/grantd/api/grantdv1"
-	"polaris.example/grantd/internal/state/migration"
 )
 
 // trackPeople adds the writes about people that remove authority: a link that no unlink has undone, and the confirmation of a new hire.
@@ -61,14 +60,4 @@ func (h *lostHistory) undoLinks(subject string) {
 		write.GetLinkSubject().Subject, write.GetLinkSubject().OtherSubject = first, other
 		return false
 	})
-}
-
-// limitSuspensions keeps each suspension in writes from covering the person's other subjects, because the export has an event for
-// each subject that was suspended. SCIM's suspension of a renamed user's former subject must not reach the present one.
-func (r *replay) limitSuspensions(writes []*pb.Write) {
-	for _, write := range writes {
-		if request := write.GetSuspendSubject(); request != nil {
-			request.OmitsOtherSubjects = migration.DecodeFormat(r.status.GetClusterFormat()) >= migration.Format5
-		}
-	}
 }

@@ -8,6 +8,7 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/state/migration"
 )
 
 // trackDenyRule keeps in h.revocations the last lost version of each deny rule, with an absolute end.
@@ -35,6 +36,9 @@ func (h *lostHistory) trackDenyRule(event *pb.AuditEvent) bool {
 
 // repeatRuleActions gives each rule the actions that it gained through lost changes of action sets. Those changes are not repeated.
 func (r *replay) repeatRuleActions(ctx context.Context) error {
+	if !r.hasFormat(migration.Format5) {
+		return nil // The cluster has no rule, and the put of each lost one is a failure.
+	}
 	for _, name := range slices.Sorted(maps.Keys(r.lost.addedActionsByRule)) {
 		page, err := r.cluster.ListDenyRules(ctx, &pb.ListDenyRulesRequest{Name: name})
 		for _, rule := range page.GetDenyRules() {

@@ -31,3 +31,21 @@ func TestReplayKeepsTheActionsThatARuleHadThroughASet(t *testing.T) {
 		testutil.RequireEqual(t, "the denied actions", fmt.Sprint(own.Machine.GetSummary().FindDenyRule("freeze").GetActions()), "[deploy write]")
 	}
 }
+
+func TestReplayFailsUntilItHasPutARuleThatNamesALostGroup(t *testing.T) {
+	const createGroup = `create_group {group: "on-call"}`
+	lost, own := newForkedHistories(t, migration.LatestFormat, grantToAlice)
+	runAdminWrites(
+		lost,
+		createGroup,
+		`put_deny_rule {name: "freeze" resource: "**" actions: "read" except_groups: "on-call" ttl {seconds: 9000}}`,
+	)
+	acceptDataLoss(own)
+	for range 2 {
+		testutil.RequireEqual(t, "the replay fails", replayHistory(lost, own) != nil, true)
+	}
+	own.ExpectWriteBy(statetest.RecoveryCaller, own.ParseWrite(createGroup), statetest.Succeeded)
+	testutil.RequireNoError(t, replayHistory(lost, own))
+	own.AcceptGrantsAsRecovery()
+	own.ExpectCheck("alice", "docs/a", pb.Reason_DENIED_BY_RULE)
+}

@@ -91,7 +91,7 @@ func RepeatRevocations(ctx context.Context, cluster Cluster, export io.Reader) (
 	}
 	for _, runStep := range []func(context.Context) error{
 		r.repeatSubjectChanges, r.recreateActiveUsers, r.finishRenames, r.linkSuspensionsToUsers, r.checkEntitlementAuthors, r.retireVoterKeys,
-		r.repeatRuleActions,
+		r.retireServerKeys, r.repeatRuleActions,
 	} {
 		if err := runStep(ctx); err != nil {
 			return r.report, fmt.Errorf("the replay is incomplete, so run it again: %w", err)
@@ -249,8 +249,13 @@ func splitIntoBatches(writes []*pb.Write) (batches [][]*pb.Write) {
 }
 
 func (r *replay) sendBatch(ctx context.Context, writes []*pb.Write) error {
-	r.limitSuspensions(writes)
+	if writes = r.adaptToFormat(writes); len(writes) == 0 {
+		return nil
+	}
 	response, err := r.cluster.BatchWrite(ctx, &pb.BatchWriteRequest{Writes: writes})
+	if refusal, isRefusal := errors.AsType[*apierror.Error](err); response == nil && isRefusal && refusal.Reason == apierror.InvalidArgument {
+		return r.splitRefusedBatch(ctx, writes, err)
+	}
 	var absentKeys []writeKey
 	for position, result := range response.GetResults() {
 		switch reason := result.GetError().GetReason(); {
@@ -258,7 +263,7 @@ func (r *replay) sendBatch(ctx context.Context, writes []*pb.Write) error {
 			r.report.RepeatedCount++
 		case hasRuleExpired(writes[position], result.GetError()):
 			r.report.AbsentCount++
-		case isAbsence(reason) && !putsPolicy(writes[position]):
+		case isTargetAbsent(writes[position], reason):
 			r.report.AbsentCount++
 			if !hasTargetID(writes[position]) {
 				absentKeys = append(absentKeys, newWriteKey(writes[position]))
@@ -276,6 +281,11 @@ func (r *replay) sendBatch(ctx context.Context, writes []*pb.Write) error {
 // hasTargetID reports whether write names its target by ID, so that its repetition cannot end anything later.
 func hasTargetID(write *pb.Write) bool {
 	return write.GetRevoke() != nil || write.GetCancelRequest() != nil
+}
+
+// isTargetAbsent reports whether the refusal of write with reason leaves nothing to repeat.
+func isTargetAbsent(write *pb.Write, reason string) bool {
+	return isAbsence(reason) && !putsPolicy(write)
 }
 
 func isAbsence(reason string) bool {

@@ -24,7 +24,7 @@ import (
 type stateCluster struct{ *statetest.Fixture }
 
 func (c stateCluster) GetStatus(context.Context) (*pb.GetStatusResponse, error) {
-	status := &pb.GetStatusResponse{ClusterFormat: uint32(c.Machine.GetClusterFormat())}
+	status := &pb.GetStatusResponse{ClusterFormat: uint32(c.Machine.GetClusterFormat()), TrustRecord: c.Machine.GetSummary().Trust}
 	for _, node := range c.Machine.GetSummary().Nodes {
 		status.Nodes = append(status.Nodes, &pb.NodeStatus{Node: node})
 	}
