@@ -6,6 +6,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"polaris.example/grantd/internal/model/apierror"
 )
 
 // readWholeList returns the page that request selects. Without page_size and page_token, it returns all pages as one response.
@@ -24,6 +26,12 @@ func readWholeList[Response any, Page interface {
 	whole := Page(new(Response))
 	for {
 		page, err := callEachOnce[Response](ctx, c, method, proto.Clone(reflected.Interface()))
+		if refusal := AsError(err); refusal != nil && refusal.Reason == apierror.InvalidArgument && !reflected.Has(tokenField) {
+			// Version 0.4.0 refuses page_size in the lists that it returns whole.
+			if unpaged, err := callEachOnce[Response](ctx, c, method, request); err == nil && Page(unpaged).GetNextPageToken() == "" {
+				return unpaged, nil
+			}
+		}
 		if err != nil {
 			return nil, err
 		}

@@ -145,6 +145,9 @@ func newAuditStatusCommand() *cobra.Command {
 			if archive := node.GetAuditArchive(); archive != nil {
 				t.addField("Archive on "+node.GetNode(),
 					fmt.Sprintf("%s, %d segments", formatAuditSize(archive.GetSizeBytes(), archive.GetBudgetBytes()), archive.GetSegmentCount()))
+				if archive.GetError() != "" {
+					t.addField("Archive error", archive.GetError())
+				}
 			}
 			retention := status.GetRetention()
 			t.addField("All records", fmt.Sprintf("%d to %d", status.GetFirstSequence(), status.GetLastSequence()))

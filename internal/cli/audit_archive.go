@@ -1,11 +1,9 @@
 package cli
 
 import (
-	"bufio"
 	"bytes"
 	"cmp"
 	"fmt"
-	"io"
 	"os"
 	"strings"
 
@@ -45,26 +43,35 @@ func isArchiveLocation(path string) bool {
 	return strings.Contains(path, "://") || err == nil && information.IsDir()
 }
 
-func exportArchive(writer io.Writer, archive *auditarchive.Copy, startSequence uint64) error {
-	if last := archive.GetLastHeader().LastSequence; startSequence > last {
-		return fmt.Errorf("--start-sequence is %d, and the copy's last record is %d", startSequence, last)
+func (e *auditExporter) exportArchive(archive *auditarchive.Copy) error {
+	startSequence, last, earlier := e.request.StartSequence, archive.GetLastHeader(), e.verifier.GetReport()
+	switch {
+	case startSequence <= last.LastSequence:
+	case earlier.RecordCount == 0:
+		return fmt.Errorf("--start-sequence is %d, and the copy's last record is %d", startSequence, last.LastSequence)
+	case !bytes.Equal(earlier.LastHash, last.LastHash):
+		return fmt.Errorf("the output ends with record %d, which the copy does not have", earlier.LastSequence)
 	}
-	output, verifier := bufio.NewWriter(writer), audit.Verifier{RequiresComplete: true}
+	e.verifier.RequiresComplete = true // An archive has no part with only security records.
+	isFirst := true
 	for record, err := range archive.ReadRecords(startSequence) {
-		if err == nil && record.Sequence > startSequence && startSequence > 0 && verifier.GetReport().RecordCount == 0 {
+		if err == nil && isFirst && record.Sequence > startSequence && startSequence > 0 {
 			err = fmt.Errorf("the copy lacks records %d to %d", startSequence, record.Sequence-1)
 		}
-		if err == nil {
-			err = verifier.AddRecord(record)
+		if isFirst = false; err == nil {
+			err = e.verifier.AddRecord(record)
 		}
 		if err == nil {
-			err = audit.WriteRecord(output, record)
+			err = audit.WriteRecord(e.output, record)
 		}
 		if err != nil {
-			return cmp.Or(output.Flush(), err)
+			return cmp.Or(e.output.Flush(), err)
 		}
 	}
-	return output.Flush()
+	if err := e.output.Flush(); err != nil || e.file == nil {
+		return err
+	}
+	return e.file.Sync()
 }
 
 // verifyArchive stops after the record with lastHash, because a copy grows after that hash was noted.

@@ -53,28 +53,34 @@ func newAuditExportCommand() *cobra.Command {
 	flags.StringVar(&e.path, "output", "", "append to this `file` instead of standard output")
 	bindOperands(command)
 	command.Annotations = map[string]string{longRunningAnnotation: "true"}
-	newClientCommand(command, func(ctx context.Context, s *session) (err error) {
+	newClientCommand(command, func(ctx context.Context, s *session) error {
 		// Standard output holds only records, so an error is not printed there.
-		s.isJSON, e.output = false, bufio.NewWriter(s.output)
-		if e.file, err = e.openFile(s.output); err != nil {
-			return err
-		} else if e.file == nil {
-			return e.exportRecords(ctx, s.client)
-		}
-		defer e.file.Close()
-		e.output = bufio.NewWriter(e.file)
-		if err := e.resumeFile(); err != nil {
-			return err
-		}
-		if err = e.exportRecords(ctx, s.client); err == nil && e.verifier.GetReport().RecordCount == 0 {
-			err = errors.New("there was no record to export, so the file is empty and will not verify")
-		}
-		return err
+		s.isJSON = false
+		return e.runExport(s.output, func() error { return e.exportRecords(ctx, s.client) })
 	})
-	addArchiveFlag(command, []string{"follow", "output"}, func(output printer, archive *auditarchive.Copy) error {
-		return exportArchive(output.output, archive, e.request.StartSequence)
+	addArchiveFlag(command, []string{"follow"}, func(output printer, archive *auditarchive.Copy) error {
+		return e.runExport(output.output, func() error { return e.exportArchive(archive) })
 	})
 	return command
+}
+
+// runExport calls export once e.output continues the output.
+func (e *auditExporter) runExport(standardOutput io.Writer, export func() error) (err error) {
+	e.output = bufio.NewWriter(standardOutput)
+	if e.file, err = e.openFile(standardOutput); err != nil {
+		return err
+	} else if e.file == nil {
+		return export()
+	}
+	defer e.file.Close()
+	e.output = bufio.NewWriter(e.file)
+	if err := e.resumeFile(); err != nil {
+		return err
+	}
+	if err = export(); err == nil && e.verifier.GetReport().RecordCount == 0 {
+		err = errors.New("there was no record to export, so the file is empty and will not verify")
+	}
+	return err
 }
 
 // openFile opens --output, or the regular file that the shell redirected standard output to, which it opened only for writing.

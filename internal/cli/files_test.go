@@ -25,6 +25,7 @@ import (
 // fakeNode is a replica that is not ready, and has the audit records from firstSequence on.
 type fakeNode struct {
 	*fakeAPI
+	archiveError string
 	pb.UnimplementedAuditServiceServer
 	pb.UnimplementedElevationServiceServer
 	records       []*pb.AuditRecord
@@ -34,8 +35,9 @@ type fakeNode struct {
 
 func (n *fakeNode) GetStatus(context.Context, *pb.GetStatusRequest) (*pb.GetStatusResponse, error) {
 	return &pb.GetStatusResponse{
-		TimeFloor: timestamppb.New(time.Date(2100, 1, 1, 0, 0, 0, 0, time.UTC)),
-		Nodes:     []*pb.NodeStatus{{Node: &pb.Node{GrpcAddress: n.peerAddress}}},
+		TimeFloor:    timestamppb.New(time.Date(2100, 1, 1, 0, 0, 0, 0, time.UTC)),
+		Nodes:        []*pb.NodeStatus{{Node: &pb.Node{GrpcAddress: n.peerAddress}}},
+		AuditArchive: &pb.AuditArchiveStatus{Error: n.archiveError},
 	}, nil
 }
 
@@ -55,7 +57,7 @@ func (n *fakeNode) ExportAudit(_ context.Context, request *pb.ExportAuditRequest
 		return nil, apierror.New(apierror.CursorExpired, "the records were dropped")
 	}
 	page := &pb.ExportAuditResponse{
-		Records: n.records[max(request.StartSequence, n.firstSequence)-1:], FirstSequence: n.firstSequence,
+		Records: n.records[min(max(request.StartSequence, n.firstSequence)-1, uint64(len(n.records))):], FirstSequence: n.firstSequence,
 		LastSequence: uint64(len(n.records)), LastHash: n.records[len(n.records)-1].Hash,
 	}
 	if n.firstSequence > 1 {

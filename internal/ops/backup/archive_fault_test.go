@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -16,6 +17,9 @@ import (
 	"polaris.example/grantd/internal/config"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/replica/auditarchive"
+	"polaris.example/grantd/internal/state/audit"
+	"polaris.example/grantd/internal/wire"
+	"polaris.example/grantd/internal/wire/frame"
 )
 
 func editFile(edit func(content []byte) []byte) func(path string) error {
@@ -173,4 +177,42 @@ func TestVoterSaysWhenAnotherMayHaveTheNextAuditSegment(t *testing.T) {
 	requireResponse(true, 0)
 	v.updateArchives()
 	requireResponse(false, request.AfterSequence+1)
+}
+
+// The edits keep every checksum valid, as someone who can write to the directory would.
+func TestVerificationRefusesASegmentThatHidesItsRecords(t *testing.T) {
+	t.Parallel()
+	v, directory := newTestVoter(t, 1), t.TempDir()
+	v.sealAuditSegment("alice")
+	v.followOnce(directory)
+	paths, _ := filepath.Glob(filepath.Join(directory, auditarchive.DirectoryName, "*.segment"))
+	path := paths[len(paths)-1]
+	intact, err := os.ReadFile(path)
+	testutil.RequireNoError(t, err)
+	for fragment, edit := range map[string]func(header *wire.SegmentHeader, filterBlock []byte){
+		"its filter hides record": func(_ *wire.SegmentHeader, filterBlock []byte) { clear(filterBlock) },
+		"does not cover":          func(header *wire.SegmentHeader, _ []byte) { header.MaxFloorUnixNanos-- },
+	} {
+		reader := bytes.NewBuffer(intact)
+		header, err := audit.ReadSegmentHeader(reader)
+		testutil.RequireNoError(t, err)
+		filterBlock, err := frame.Read(reader, nil, audit.MaxSegmentBytes)
+		testutil.RequireNoError(t, err)
+		edit(header, filterBlock)
+		encodedHeader, err := header.MarshalVT()
+		testutil.RequireNoError(t, err)
+		testutil.RequireNoError(
+			t,
+			os.WriteFile(path, append(frame.Append(frame.Append(nil, encodedHeader), filterBlock), reader.Bytes()...), 0o600),
+		)
+
+		_, err = Verify(Input{BackupPath: directory}, "")
+		requireErrorText(t, err, fragment)
+		archive, err := OpenAuditCopy(directory)
+		testutil.RequireNoError(t, err)
+		for _, readError := range archive.ReadRecords(0) {
+			err = readError
+		}
+		requireErrorText(t, err, fragment)
+	}
 }

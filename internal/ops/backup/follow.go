@@ -319,6 +319,12 @@ func (f *follower) renewBackup(ctx context.Context) error {
 func (f *follower) publishGeneration(ctx context.Context, next *generation, path string) error {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
+	if f.current != nil {
+		// A restore to a time before the new backup needs the current log up to that backup. No failure may prevent a new generation.
+		if _, err := f.current.copyLog(ctx, f.cluster, false); err != nil {
+			f.Logger.Warn("cannot complete the log of the last generation", "error", err)
+		}
+	}
 	if _, err := next.copyLog(ctx, f.cluster, false); err != nil {
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -109,6 +110,26 @@ func TestFollowTakesABackupOnceTheLogHasOutgrownTheLast(t *testing.T) {
 		testutil.RequireNoError(t, Follow(t.Context(), v, options))
 	}
 	v.requireCurrentCopy(options.Directory, 1, 2)
+}
+
+func TestLogOfAGenerationReachesTheNextBackup(t *testing.T) {
+	t.Parallel()
+	v, options := newTestVoter(t, 1), newFollowOptions(t.TempDir())
+	v.followOnce(options.Directory)
+	options.BackupInterval = time.Nanosecond
+	var once sync.Once
+	// The write follows the last regular request for the first generation, and precedes the backup.
+	writing := interceptedCluster{testVoter: v, afterRead: func(*pb.ReadLogSegmentRequest, *pb.ReadLogSegmentResponse) error {
+		once.Do(func() { v.issueGrant("alice") })
+		return nil
+	}}
+	testutil.RequireNoError(t, Follow(t.Context(), writing, options))
+	report, err := Verify(Input{
+		BackupPath: filepath.Join(getGenerationPath(options.Directory, 1), backupName),
+		Archives:   Archives{Directories: []string{options.Directory}},
+	}, "")
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, "last index", report.Log.Index, v.disk.GetAppliedPosition().Index)
 }
 
 func TestFollowRepairsATornEnd(t *testing.T) {

@@ -63,6 +63,9 @@ func getParallelDecodeCount() int { return min(runtime.GOMAXPROCS(0), 8) }
 
 func (c *Copy) readVerifiedSegment(header *wire.SegmentHeader) (*decodedSegment, error) {
 	decoded, err := c.archive.decodeSegment(header)
+	if err == nil {
+		err = audit.VerifySummary(decoded.encoded, decoded.records)
+	}
 	if _, isReadError := errors.AsType[*fs.PathError](err); err != nil && !isReadError {
 		return nil, newDamageError(c.archive.options.Directory+"/"+getFileName(header), err.Error())
 	}

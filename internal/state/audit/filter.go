@@ -176,6 +176,10 @@ func locateKey(key uint64, blockCount uint32) (block uint64, positions [filterPr
 	return block, positions
 }
 
+func hasAllBits(block []byte, positions [filterProbeCount]uint64) bool {
+	return !slices.ContainsFunc(positions[:], func(position uint64) bool { return block[position/8]&(1<<(position%8)) == 0 })
+}
+
 // MayMatch reads the filter of the segment with the given header, and returns false if no record matches keys.
 func (keys SearchKeys) MayMatch(segment io.ReaderAt, header *wire.SegmentHeader) (bool, error) {
 	for _, alternatives := range keys {
@@ -194,11 +198,7 @@ func (keys SearchKeys) MayMatch(segment io.ReaderAt, header *wire.SegmentHeader)
 			if err != nil || len(payload) != filterBlockBytes {
 				return false, fmt.Errorf("filter block %d has %d bytes: %w", block, len(payload), cmp.Or(err, frame.ErrInvalid))
 			}
-			hasAllBits := true
-			for _, position := range positions {
-				hasAllBits = hasAllBits && payload[position/8]&(1<<(position%8)) != 0
-			}
-			isPresent = isPresent || hasAllBits
+			isPresent = isPresent || hasAllBits(payload, positions)
 		}
 		if !isPresent {
 			return false, nil
