@@ -13,6 +13,7 @@ import (
 // A field that the record omits would make a restore from an older backup reach another state than the cluster had.
 func TestRestoreRecordCarriesEveryField(t *testing.T) {
 	restore := state.Restore{Nodes: []*pb.Node{{Name: "a1"}}, Admin: &wire.Caller{Subject: "recovery"}, CommitIndex: 7}
+	restore.Retirements = []*pb.ServerKeyRetirement{{}}
 	decoded := reflect.ValueOf(decodeRestore(encodeRestore(restore, "restored")))
 	// A restore that lowers the floor has no record.
 	floorFields := []string{"LastCorrectTime", "PresentTime"}

@@ -12,7 +12,7 @@ import (
 )
 
 // VerifySummary fails if the header or the filter of segment, which no hash covers, would hide one of its records from a search.
-// records are the result of DecodeSegment. It requires only the keys that every released version has added, so that no intact segment fails.
+// records are the result of DecodeSegment. It requires only the keys that every version has added, so that no intact segment fails.
 func VerifySummary(segment []byte, records []*wire.SegmentRecord) error {
 	reader := bytes.NewReader(segment)
 	header, err := ReadSegmentHeader(reader)
