@@ -29,7 +29,9 @@ func (c *Client) CallMethod(ctx context.Context, fullMethodName string, request 
 	}
 	switch request := request.(type) {
 	case *pb.BatchWriteRequest:
-		return c.runBatchWrite(ctx, request)
+		return c.runBatchWrite(forwardOmittedScopes(ctx), request)
+	case *pb.RoleRequest:
+		ctx = forwardOmittedScopes(ctx)
 	case *pb.QueryAuditRequest:
 		return c.QueryAudit(ctx, request)
 	case *pb.ExportAuditRequest:

@@ -53,7 +53,10 @@ func (c *Client) RecordImport(ctx context.Context, request *pb.RecordImportReque
 
 // AddRole gives a role to a subject.
 func (c *Client) AddRole(ctx context.Context, request *pb.RoleRequest) (*pb.WriteResult, error) {
-	return c.runWrite(ctx, &pb.Write{Operation: &pb.Write_AddRole{AddRole: request}})
+	if err := validateRoleScopes("scopes", request); err != nil {
+		return nil, err
+	}
+	return c.runWrite(confirmOmittedScopes(ctx), &pb.Write{Operation: &pb.Write_AddRole{AddRole: request}})
 }
 
 // RemoveRole takes a role from a subject.
@@ -142,7 +145,14 @@ func (c *Client) runWrite(ctx context.Context, write *pb.Write) (*pb.WriteResult
 // An error return means that no write has a result. If its reason is
 // [ReasonOutcomeUnknown], pass the same request again.
 func (c *Client) BatchWrite(ctx context.Context, request *pb.BatchWriteRequest) (*pb.BatchWriteResponse, error) {
-	return c.runBatchWrite(confirmOmittedActions(ctx), request)
+	for index, write := range request.GetWrites() {
+		if addition := write.GetAddRole(); addition != nil {
+			if err := validateRoleScopes(fmt.Sprintf("writes[%d].add_role.scopes", index), addition); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return c.runBatchWrite(confirmOmittedScopes(confirmOmittedActions(ctx)), request)
 }
 
 func (c *Client) runBatchWrite(ctx context.Context, request *pb.BatchWriteRequest) (*pb.BatchWriteResponse, error) {

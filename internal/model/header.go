@@ -6,3 +6,6 @@ const RefusesEmptyActionsHeader = "grantd-refuses-empty-actions"
 
 // MaxResponseBytesHeader is the gRPC metadata in which a client declares that it accepts responses of more than 4 MiB.
 const MaxResponseBytesHeader = "grantd-max-response-bytes"
+
+// UnscopedRolesHeader is the gRPC header by which a caller states that each role of the call that has no scopes is meant for all resources.
+const UnscopedRolesHeader = "grantd-allows-unscoped-roles"

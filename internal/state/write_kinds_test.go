@@ -167,10 +167,12 @@ func requireOrder(t *testing.T, early, late *pb.Write, succeeded, reorderedSucce
 	finished := writekind.OrderSet{}
 	finished.AddWrite(late)
 	addsRight := slices.ContainsFunc(reorderedRights, func(right string) bool { return !slices.Contains(rights, right) })
+	description := fmt.Sprintf("{%s} after {%s}, which gives %q, expected %q",
+		describeWrite(early), describeWrite(late), reorderedRights, rights)
 	if !finished.DependsOnOrder(early) {
-		t.Errorf("the SDK repeats {%s} after {%s}, which gives %q, expected %q", describeWrite(early), describeWrite(late), reorderedRights, rights)
+		t.Errorf("the SDK repeats %s", description)
 	} else if addsRight && !writekind.IsRevocation(early) && len(writekind.ListOrderConstraints([]*pb.Write{early, late})) == 0 {
-		t.Errorf("the cluster runs {%s} after {%s}, which gives %q, expected %q", describeWrite(early), describeWrite(late), reorderedRights, rights)
+		t.Errorf("the cluster runs %s", description)
 	}
 }
 

@@ -50,6 +50,21 @@ var sdkMutants = []mutant{
 		expectedFailure: "check of alice",
 	},
 	{
+		name:            "an order constraint reads an outcome that is due for reclamation",
+		edits:           []edit{{"state/tables/outcome.go", "!HasLeftRetryWindow(id, v.Summary.Floor) && ", ""}},
+		testPackage:     "state/idempotency",
+		scenario:        "TestExpiredLaterIDHasOneEffectWhetherOrNotItsOutcomeIsReclaimed",
+		expectedFailure: "has already run",
+	},
+	{
+		name: "a leader logs an expired order constraint for replicas of earlier versions",
+		edits: []edit{
+			{"protocol/leadership.go", "l.sequencer.OmitOldConstraints(entry, n.summary.GetClusterFormat(), n.summary.Floor)", ""},
+		},
+		scenario:        "TestLogOfAnEarlierFormatHasNoConstraintWithAnExpiredID",
+		expectedFailure: "constraint count",
+	},
+	{
 		name: "an explanation has the first valid path",
 		edits: []edit{
 			{"state/index/group_query.go", "stride := model.Time(0); best.Reason == pb.Reason_ALLOWED;", "stride := model.Time(0); false;"},

@@ -190,7 +190,7 @@ func (f *operationFixture) listWrites() []*operation {
 		newWriteOperation("add-role", pb.AdminService_AddRole_FullMethodName, func() proto.Message {
 			subject := f.newSubject()
 			boundSubjects = append(boundSubjects, subject)
-			return &pb.RoleRequest{OperationId: client.NewOperationID(), Subject: subject, Role: "checker"}
+			return &pb.RoleRequest{OperationId: client.NewOperationID(), Subject: subject, Role: "checker", Scopes: []string{"bench/**"}}
 		}),
 		newWriteOperation("remove-role", pb.AdminService_RemoveRole_FullMethodName, func() proto.Message {
 			subject := boundSubjects[0]

@@ -33,11 +33,13 @@ func (v *batchValidator) validateWrite(ctx context.Context, write *pb.Write) *ap
 		return failure
 	}
 	summary := v.service.Replica.GetSummary()
-	actionsFailure := resolveOmittedActions(ctx, summary.GetClusterFormat(), write.GetRequestAccess())
+	format := summary.GetClusterFormat()
+	omissionFailure := cmp.Or(resolveOmittedActions(ctx, format, write.GetRequestAccess()),
+		checkOmittedScopes(ctx, format, write.GetAddRole()))
 	if failure := state.ValidateRetry(write); failure != nil {
 		return failure
 	}
-	if !v.putsForbiddenCondition(summary, write) && cmp.Or(actionsFailure, validateAgainstState(summary, write)) == nil {
+	if !v.putsForbiddenCondition(summary, write) && cmp.Or(omissionFailure, validateAgainstState(summary, write)) == nil {
 		return nil
 	}
 	if v.confirmed == nil {
@@ -54,7 +56,7 @@ func (v *batchValidator) validateWrite(ctx context.Context, write *pb.Write) *ap
 		// A node of an earlier release has accepted the first attempt, or apply refuses the write and records that refusal.
 		return state.CheckFormat(v.confirmed, write)
 	}
-	return cmp.Or(actionsFailure, validateAgainstState(v.confirmed, write))
+	return cmp.Or(omissionFailure, validateAgainstState(v.confirmed, write))
 }
 
 // putsForbiddenCondition reports whether write has an expression that must not be compiled, because the caller may not put it.
