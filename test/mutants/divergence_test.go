@@ -16,6 +16,12 @@ var divergenceMutants = []mutant{
 		expectedFailure: `expected a split`,
 	},
 	{
+		name:            "split replica serves after a restart",
+		edits:           []edit{{"protocol/divergence/split.go", " || agreedIndex == 0", ""}},
+		scenario:        "TestRestartOfSplitVotersGivesNoAnswer",
+		expectedFailure: `expected that it cannot decide`,
+	},
+	{
 		name:            "emptied side replays the log that the replicas disagree about",
 		edits:           []edit{{"protocol/divergence.go", "m.node.disk.DisableFullReplay()", ""}},
 		scenario:        "TestSplitVotersRefuseUntilAnOperatorKeepsOneSide",

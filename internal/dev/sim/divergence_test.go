@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/protocol/recovery"
 	"polaris.example/grantd/internal/storage/memorykv"
@@ -97,6 +98,27 @@ func TestSplitVotersRefuseUntilAnOperatorKeepsOneSide(t *testing.T) {
 			s.expectReasonAt(s.machines, pb.Reason_ALLOWED)
 		})
 	}
+}
+
+// No replica stores the split, and two voters of each side do not show that the other two could not complete a quorum.
+func TestRestartOfSplitVotersGivesNoAnswer(t *testing.T) {
+	s := newScenario(t, newSixVoterOptions(1))
+	s.requireGrant(s.machines[0], time.Hour)
+	damaged := s.getMachines("a1", "b1", "c1")
+	s.splitOutcomes(damaged[0], damaged)
+	s.runFor(time.Second)
+	for _, m := range s.machines {
+		// A graceful stop keeps the state, which a replay would repair.
+		testutil.RequireNoError(t, m.process.disk.Close())
+		m.killProcess()
+	}
+	s.runFor(time.Second)
+	restartReplicas(s.machines[:4])
+	s.streamChecks(s.machines[:4], 3*time.Second, s.expectUndecided)
+	s.runFor(4 * time.Second)
+	restartReplicas(s.machines[4:])
+	s.runFor(time.Second)
+	s.expectSplit(damaged, s.getOthers(damaged...))
 }
 
 func TestReturningVoterEndsASplit(t *testing.T) {

@@ -51,7 +51,8 @@ func (c *comparisons) HasMismatch() bool { return len(c.mismatchIndexes) > 0 }
 func (c *comparisons) IsSplit() bool { return c.splitIndex != 0 }
 
 // UpdateSplit recomputes IsSplit for the applied membership current, whose quorum is quorum. A split begins at once if too many
-// voters differ for a quorum to agree with the member, and otherwise after agreementTimeout. It ends only by such an agreement.
+// voters differ for a quorum to agree with the member, or if none has agreed since the member started, which may have been split
+// before. Otherwise it begins after agreementTimeout. It ends only by such an agreement.
 func (c *comparisons) UpdateSplit(now clock.Ticks, current *wire.Membership, quorum membership.Quorum) {
 	if !c.HasMismatch() && !c.IsSplit() {
 		c.disputedAt = 0
@@ -72,7 +73,7 @@ func (c *comparisons) UpdateSplit(now clock.Ticks, current *wire.Membership, quo
 		c.disputedAt = now
 	}
 	mayAgree := func(voter *wire.Member) bool { return c.mismatchIndexes[voter.RaftId] == 0 }
-	if membership.CountSpareVoters(current, mayAgree) < 0 || now-c.disputedAt >= agreementTimeout {
+	if membership.CountSpareVoters(current, mayAgree) < 0 || agreedIndex == 0 || now-c.disputedAt >= agreementTimeout {
 		c.splitIndex = max(c.splitIndex, c.mismatchIndexes[current.Members[position].RaftId])
 	}
 }

@@ -21,6 +21,9 @@ func TestMemberServesAfterAMismatchOnlyWithAnAgreeingQuorum(t *testing.T) {
 		for equalCount := 1; equalCount <= voterCount; equalCount++ {
 			for differentCount := range voterCount - equalCount + 1 {
 				name, detector := fmt.Sprintf("%d equal and %d different of %d", equalCount, differentCount, voterCount), Detector{RaftID: 1}
+				for position := range uint64(voterCount) {
+					detector.ObserveDigest(position+1, Digest{1, 1, 1}, quorum)
+				}
 				// Each voter reports another index, as under load. The member reports all of them.
 				for position := range equalCount + differentCount {
 					raftID, local := uint64(equalCount+differentCount-position), Digest{uint64(firstIndex + position), 1, 1}
