@@ -121,8 +121,10 @@ func newReplayAuditCommand() *cobra.Command {
 		Long: `Repeat the revocations that an exported audit log has and the cluster has lost:
 those of grants, subjects, roles, certificates and entitlements, and suspensions.
 
-Nothing that adds authority is repeated. The command is safe to run again. It
-writes nothing unless FILE is intact and continues the cluster's own audit log.`,
+A deny rule gets its last lost version, which can deny less than the restored one.
+A changed condition requires both its versions. Nothing else that adds authority
+is repeated. The command is safe to run again. It writes nothing unless FILE is
+intact and continues the cluster's own audit log.`,
 		Args: cobra.ExactArgs(1),
 	}
 	return newClientCommand(command, func(ctx context.Context, s *session) error {

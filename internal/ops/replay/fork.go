@@ -90,6 +90,8 @@ type ownHistory struct {
 	// These report the same of an acceptance of the grants after a data loss.
 	hasAcceptance, hasAcceptanceBeforeLoss bool
 	lastSequence                           uint64
+	// conditionPuts are the successful puts after the loss.
+	conditionPuts []*pb.PutConditionRequest
 }
 
 func newOwnHistory() ownHistory {
@@ -165,6 +167,8 @@ func (h *ownHistory) addEventAfterLoss(event *pb.AuditEvent) {
 		h.reinstatedSubjects[write.GetReinstateSubject().GetSubject()] = true
 	case write.GetUpdateEntitlement() != nil:
 		h.updatedEntitlementIDs[event.GetChange().GetEntitlementId()] = true
+	case write.GetPutCondition() != nil:
+		h.conditionPuts = append(h.conditionPuts, write.GetPutCondition())
 	case write.GetPutNode() != nil:
 		h.addNodeChange(write.GetPutNode())
 	case write.GetSetAuditRetention() != nil:

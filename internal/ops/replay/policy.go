@@ -5,6 +5,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"strings"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
@@ -69,6 +70,56 @@ func (h *lostHistory) trackCondition(event *pb.AuditEvent) bool {
 	}
 	h.revocations = append(h.revocations, newRepetition(event))
 	return true
+}
+
+// conjoinConditions makes each lost put of a condition also require the present version, because that put can have widened it.
+func (r *replay) conjoinConditions(ctx context.Context) error {
+	if !r.hasFormat(migration.Format5) {
+		return nil
+	}
+	for position, write := range r.lost.revocations {
+		put := write.GetPutCondition()
+		if put == nil {
+			continue
+		}
+		// An earlier run or the operator has put it, so planWrites finds that write among the executed ones.
+		if index := slices.IndexFunc(
+			r.own.conditionPuts,
+			func(own *pb.PutConditionRequest) bool { return includesCondition(own, put) },
+		); index >= 0 {
+			r.lost.revocations[position] = &pb.Write{Operation: &pb.Write_PutCondition{PutCondition: r.own.conditionPuts[index]}}
+			continue
+		}
+		page, err := r.cluster.ListConditions(ctx, &pb.ListConditionsRequest{Name: put.Name})
+		if err != nil {
+			return err
+		}
+		for _, present := range page.GetConditions() {
+			put.RequiredGroups = model.CanonicalizeActions(slices.Concat(present.RequiredGroups, put.RequiredGroups))
+			if put.Expression == "" || present.Expression == "" || put.Expression == present.Expression {
+				put.Expression = cmp.Or(put.Expression, present.Expression)
+			} else {
+				put.Expression = formatOperand(present.Expression) + conjunction + formatOperand(put.Expression)
+			}
+		}
+	}
+	return nil
+}
+
+const conjunction = " && "
+
+func formatOperand(expression string) string {
+	if strings.Contains(expression, "//") {
+		expression += "\n" // It may end with a comment.
+	}
+	return "(" + expression + ")"
+}
+
+// includesCondition reports whether put is lost, or a result of conjoinConditions for it.
+func includesCondition(put, lost *pb.PutConditionRequest) bool {
+	return put.Name == lost.Name &&
+		!slices.ContainsFunc(lost.RequiredGroups, func(group string) bool { return !slices.Contains(put.RequiredGroups, group) }) &&
+		(lost.Expression == "" || put.Expression == lost.Expression || strings.HasSuffix(put.Expression, conjunction+formatOperand(lost.Expression)))
 }
 
 func getConditionName(write *pb.Write) string {

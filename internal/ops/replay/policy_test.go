@@ -49,3 +49,36 @@ func TestReplayFailsUntilItHasPutARuleThatNamesALostGroup(t *testing.T) {
 	own.AcceptGrantsAsRecovery()
 	own.ExpectCheck("alice", "docs/a", pb.Reason_DENIED_BY_RULE)
 }
+
+func (c stateCluster) ListConditions(_ context.Context, request *pb.ListConditionsRequest) (*pb.ListConditionsResponse, error) {
+	return c.NewReader().ListConditions(statetest.RecoveryCaller, request)
+}
+
+func TestReplayNeverWidensACondition(t *testing.T) {
+	const putCondition = `put_condition {name: "mfa" %s}`
+	for _, test := range []struct{ restored, lost, expected string }{
+		{`expression: "context.mfa"`, `expression: "true"`, "(context.mfa) && (true) []"},
+		{`expression: "context.a // first"`, `expression: "context.b || context.c"`, "(context.a // first\n) && (context.b || context.c) []"},
+		{`expression: "context.mfa"`, `expression: "context.mfa" required_groups: "sre"`, "context.mfa [sre]"},
+		{`required_groups: "sre"`, `expression: "context.mfa"`, "context.mfa [sre]"},
+		{`expression: "context.mfa"`, `required_groups: "sre"`, "context.mfa [sre]"},
+	} {
+		lost, own := newForkedHistories(t, migration.LatestFormat, func(f *statetest.Fixture) {
+			f.RunWrite("admin", `create_group {group: "sre"}`)
+			f.RunWrite("admin", putCondition, test.restored)
+		})
+		lost.RunWrite("admin", putCondition, test.lost)
+		acceptDataLoss(own)
+		requireCondition := func(expected string) {
+			t.Helper()
+			testutil.RequireNoError(t, replayHistory(lost, own))
+			condition := own.Machine.GetSummary().ListConditions()[0]
+			testutil.RequireEqual(t, "the condition", fmt.Sprint(condition.Expression, " ", condition.RequiredGroups), expected)
+		}
+		requireCondition(test.expected)
+		requireCondition(test.expected)
+		// Another run keeps the operator's choice.
+		own.ExpectWriteBy(statetest.RecoveryCaller, own.ParseWrite(putCondition, `expression: "context.chosen"`), statetest.Succeeded)
+		requireCondition("context.chosen []")
+	}
+}

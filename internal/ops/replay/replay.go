@@ -31,6 +31,7 @@ type Cluster interface {
 	ListDirectoryEntries(context.Context, *pb.ListDirectoryEntriesRequest) (*pb.ListDirectoryEntriesResponse, error)
 	ListEntitlements(context.Context, *pb.ListEntitlementsRequest) (*pb.ListEntitlementsResponse, error)
 	ListDenyRules(context.Context, *pb.ListDenyRulesRequest) (*pb.ListDenyRulesResponse, error)
+	ListConditions(context.Context, *pb.ListConditionsRequest) (*pb.ListConditionsResponse, error)
 	ListGroups(context.Context, *pb.ListGroupsRequest) (*pb.ListGroupsResponse, error)
 	ListSuspendedSubjects(context.Context, *pb.ListSuspendedSubjectsRequest) (*pb.ListSuspendedSubjectsResponse, error)
 	BatchWrite(context.Context, *pb.BatchWriteRequest) (*pb.BatchWriteResponse, error)
@@ -169,6 +170,9 @@ func (r *replay) readExport(ctx context.Context, export io.Reader) error {
 // planWrites returns the writes that remain to be sent.
 func (r *replay) planWrites(ctx context.Context) ([]*pb.Write, error) {
 	if err := r.addEntriesOfGap(ctx); err != nil {
+		return nil, err
+	}
+	if err := r.conjoinConditions(ctx); err != nil {
 		return nil, err
 	}
 	reversals := r.listReversals()
