@@ -15,6 +15,8 @@ import (
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+
+	"polaris.example/grantd/internal/base/durable"
 )
 
 // ReadJSON decodes the file at path into value. It refuses unknown or repeated fields and trailing data.
@@ -61,7 +63,7 @@ func replaceJSON(path string, value any, mode fs.FileMode) error {
 	return ReplaceFile(path, append(data, '\n'), mode)
 }
 
-// ReplaceFile writes data to path. A concurrent reader sees the old or the new content, and so does one after a power loss.
+// ReplaceFile durably writes data to path. A concurrent reader sees the old or the new content, and so does one after an interruption.
 func ReplaceFile(path string, data []byte, mode fs.FileMode) error {
 	temporaryPath := path + ".tmp-" + rand.Text()
 	file, err := os.OpenFile(temporaryPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
@@ -73,7 +75,7 @@ func ReplaceFile(path string, data []byte, mode fs.FileMode) error {
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}
-	return os.Rename(temporaryPath, path)
+	return durable.RenameFile(temporaryPath, path)
 }
 
 // resolvePath makes a relative, non-empty path relative to directory. It stays

@@ -8,6 +8,9 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
+
+	"polaris.example/grantd/internal/base/durable"
 )
 
 // LoadEd25519Key reads a PKCS #8 PEM file that holds an Ed25519 private key.
@@ -51,5 +54,5 @@ func createPEMFile(path string, mode os.FileMode, content []byte) error {
 		return err
 	}
 	_, err = file.Write(content)
-	return errors.Join(err, file.Sync(), file.Close())
+	return errors.Join(err, file.Sync(), file.Close(), durable.SyncDirectory(filepath.Dir(path)))
 }

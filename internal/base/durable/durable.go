@@ -46,6 +46,46 @@ func CreateDirectory(path string) error {
 	return SyncDirectory(filepath.Dir(filepath.Clean(path)))
 }
 
+// CreateMissingDirectories calls CreateDirectory for path and its ancestors, as far as they do not exist.
+func CreateMissingDirectories(path string) error {
+	path = filepath.Clean(path)
+	if _, err := os.Stat(path); !errors.Is(err, os.ErrNotExist) || filepath.Dir(path) == path {
+		return os.MkdirAll(path, 0o700) // It fails unless path is a directory.
+	}
+	if err := CreateMissingDirectories(filepath.Dir(path)); err != nil {
+		return err
+	}
+	return CreateDirectory(path)
+}
+
+// RenameFile is os.Rename, and returns once the change of both directories is durable.
+func RenameFile(oldPath, newPath string) error {
+	if err := os.Rename(oldPath, newPath); err != nil {
+		return err
+	}
+	err := SyncDirectory(filepath.Dir(newPath))
+	if err == nil && filepath.Dir(oldPath) != filepath.Dir(newPath) {
+		err = SyncDirectory(filepath.Dir(oldPath))
+	}
+	return err
+}
+
+// RemoveFile is os.Remove, and returns once the removal is durable.
+func RemoveFile(path string) error {
+	if err := os.Remove(path); err != nil {
+		return err
+	}
+	return SyncDirectory(filepath.Dir(path))
+}
+
+// RemoveFileIfPresent is RemoveFile, but succeeds if path does not exist.
+func RemoveFileIfPresent(path string) error {
+	if err := RemoveFile(path); !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
 // WriteFile atomically creates or replaces path, with mode 0600. Calls for one directory must not overlap.
 func WriteFile(path string, content io.Reader) error {
 	directory := filepath.Dir(path)

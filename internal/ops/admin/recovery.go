@@ -14,6 +14,7 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/client"
+	"polaris.example/grantd/internal/base/durable"
 	"polaris.example/grantd/internal/config"
 	"polaris.example/grantd/internal/ops/deployment"
 	"polaris.example/grantd/internal/pki"
@@ -174,7 +175,7 @@ func (c *Cluster) repeatAcceptance(ctx context.Context, reports []StatusReport, 
 }
 
 func renameCredentials(oldPrefix, newPrefix string) error {
-	return errors.Join(os.Rename(oldPrefix+".crt", newPrefix+".crt"), os.Rename(oldPrefix+".key", newPrefix+".key"))
+	return errors.Join(durable.RenameFile(oldPrefix+".crt", newPrefix+".crt"), durable.RenameFile(oldPrefix+".key", newPrefix+".key"))
 }
 
 func (c *Cluster) finishAcceptance(ctx context.Context, credentials config.Credentials, consenting StatusReport) error {

@@ -9,6 +9,7 @@ import (
 	"os"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/base/durable"
 	"polaris.example/grantd/internal/config"
 	"polaris.example/grantd/internal/ops/replay"
 )
@@ -59,7 +60,7 @@ func (c *Cluster) RunReplay(ctx context.Context, certFile string, runReplay func
 	var saved receipt
 	hadReceipt := config.ReadJSON(path, &saved) == nil && saved.isSameLoss(current)
 	if _, err := os.Stat(path); err == nil {
-		if err := os.Remove(path); err != nil {
+		if err := durable.RemoveFile(path); err != nil {
 			return err
 		}
 	}

@@ -3,13 +3,11 @@ package backup
 import (
 	"errors"
 	"fmt"
-	"path/filepath"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	pb "polaris.example/grantd/api/grantdv1"
-	"polaris.example/grantd/internal/base/durable"
 	"polaris.example/grantd/internal/config"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/replica/logarchive"
@@ -169,7 +167,7 @@ func (o RestoreOptions) checkLoadedState(loaded VerifyReport) error {
 }
 
 func updateConfig(configPath, clusterID string, nodes []*pb.Node) error {
-	err := config.UpdateFile(configPath, func(settings *config.Config) error {
+	return config.UpdateFile(configPath, func(settings *config.Config) error {
 		// The restore can lower the floor to before NodesAsOf.
 		settings.ClusterID, settings.Nodes, settings.NodesAsOf = clusterID, nil, time.Time{}
 		for _, node := range nodes {
@@ -177,8 +175,4 @@ func updateConfig(configPath, clusterID string, nodes []*pb.Node) error {
 		}
 		return nil
 	})
-	if err != nil {
-		return err
-	}
-	return durable.SyncDirectory(filepath.Dir(configPath))
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/base/durable"
 	"polaris.example/grantd/internal/config"
 	"polaris.example/grantd/internal/pki"
 )
@@ -121,7 +122,7 @@ func (d Deployment) ActivateAuthority(statuses []*pb.GetStatusResponse) error {
 	if err := os.Link(d.joinPath(caKeyFileName), d.joinPath(previousKeyFileName)); err != nil {
 		return err
 	}
-	return os.Rename(d.joinPath(nextKeyFileName), d.joinPath(caKeyFileName))
+	return durable.RenameFile(d.joinPath(nextKeyFileName), d.joinPath(caKeyFileName))
 }
 
 // renewAdminCertificate writes new files and then names them in cluster.json, so that
@@ -273,4 +274,6 @@ func (d Deployment) updateTrusted(update func([]pki.TrustedAuthority) []pki.Trus
 }
 
 // removeFile succeeds if the file is absent.
-func (d Deployment) removeFile(name string) error { return os.RemoveAll(d.joinPath(name)) }
+func (d Deployment) removeFile(name string) error {
+	return durable.RemoveFileIfPresent(d.joinPath(name))
+}

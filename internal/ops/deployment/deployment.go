@@ -24,6 +24,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"polaris.example/grantd/internal/base/durable"
 	"polaris.example/grantd/internal/config"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/pki"
@@ -85,7 +86,7 @@ func (d Deployment) Create(spec Spec) error {
 	}
 
 	// A failure in the staging directory leaves nothing that would block a second attempt.
-	if err := os.MkdirAll(string(d), 0o700); err != nil {
+	if err := durable.CreateMissingDirectories(string(d)); err != nil {
 		return err
 	}
 	staging, err := os.MkdirTemp(string(d), ".staging-")
@@ -103,7 +104,7 @@ func (d Deployment) Create(spec Spec) error {
 		return err
 	}
 	for _, entry := range entries {
-		if err := os.Rename(filepath.Join(staging, entry), d.joinPath(entry)); err != nil {
+		if err := durable.RenameFile(filepath.Join(staging, entry), d.joinPath(entry)); err != nil {
 			return err
 		}
 	}
@@ -190,7 +191,7 @@ func (d Deployment) IssueCredentials(
 	if err != nil {
 		return config.Credentials{}, err
 	}
-	if err := os.MkdirAll(filepath.Dir(pathPrefix), 0o700); err != nil {
+	if err := durable.CreateMissingDirectories(filepath.Dir(pathPrefix)); err != nil {
 		return config.Credentials{}, err
 	}
 	credentials := getCredentialFiles(pathPrefix)

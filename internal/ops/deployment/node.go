@@ -14,6 +14,7 @@ import (
 	"strconv"
 	"strings"
 
+	"polaris.example/grantd/internal/base/durable"
 	"polaris.example/grantd/internal/config"
 	"polaris.example/grantd/internal/pki"
 	"polaris.example/grantd/internal/storage"
@@ -158,7 +159,7 @@ func createDirectory(directory string, writeFiles func() error) error {
 	if err := checkAbsent(directory); err != nil {
 		return err
 	}
-	if err := os.MkdirAll(directory, 0o700); err != nil {
+	if err := durable.CreateMissingDirectories(directory); err != nil {
 		return err
 	}
 	if err := writeFiles(); err != nil {

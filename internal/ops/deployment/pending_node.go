@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/base/durable"
 	"polaris.example/grantd/internal/config"
 )
 
@@ -38,7 +39,7 @@ func (d Deployment) AddPendingCheckReplica(spec NodeSpec, clusterID string) (mov
 }
 
 func (d Deployment) moveRemovedNode(name string) (movedDirectory string, err error) {
-	if err := os.MkdirAll(d.joinPath(removedNodesDirectoryName), 0o700); err != nil {
+	if err := durable.CreateMissingDirectories(d.joinPath(removedNodesDirectoryName)); err != nil {
 		return "", err
 	}
 	parent, err := os.MkdirTemp(d.joinPath(removedNodesDirectoryName), "")
@@ -46,13 +47,16 @@ func (d Deployment) moveRemovedNode(name string) (movedDirectory string, err err
 		return "", err
 	}
 	movedDirectory = filepath.Join(parent, name)
-	return movedDirectory, os.Rename(d.GetNodeDirectory(name), movedDirectory)
+	if err := durable.SyncDirectory(filepath.Dir(parent)); err != nil {
+		return "", err
+	}
+	return movedDirectory, durable.RenameFile(d.GetNodeDirectory(name), movedDirectory)
 }
 
 // MarkNodesAdmitted keeps AddPendingCheckReplica from using the directories of nodes again.
 func (d Deployment) MarkNodesAdmitted(nodes []*pb.Node) error {
 	for _, node := range nodes {
-		if err := os.RemoveAll(filepath.Join(d.GetNodeDirectory(node.GetName()), pendingFileName)); err != nil {
+		if err := durable.RemoveFileIfPresent(filepath.Join(d.GetNodeDirectory(node.GetName()), pendingFileName)); err != nil {
 			return err
 		}
 	}

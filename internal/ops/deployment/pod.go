@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"polaris.example/grantd/internal/base/durable"
 	"polaris.example/grantd/internal/config"
 )
 
@@ -49,5 +50,5 @@ func PreparePod(name, secretDirectory, outputDirectory string, now time.Time) (i
 	if err := initializeDisk(staging, settings); err != nil {
 		return false, err
 	}
-	return true, os.Rename(staging, settings.DataDirectory)
+	return true, durable.RenameFile(staging, settings.DataDirectory)
 }

@@ -12,12 +12,12 @@ import (
 	"net"
 	"net/http"
 	"net/url"
-	"os"
 	"strconv"
 	"time"
 
 	"golang.org/x/oauth2"
 
+	"polaris.example/grantd/internal/base/durable"
 	"polaris.example/grantd/internal/config"
 	"polaris.example/grantd/internal/server/oidc"
 )
@@ -105,7 +105,7 @@ func (s *Store) SignIn(ctx context.Context, options Options) error {
 		if err := s.saveRecord(stored); err != nil || previous == "" || previous == s.path {
 			return err
 		}
-		return os.Remove(previous)
+		return durable.RemoveFile(previous)
 	})
 }
 

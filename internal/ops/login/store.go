@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	"polaris.example/grantd/internal/base/durable"
 	"polaris.example/grantd/internal/base/filelock"
 	"polaris.example/grantd/internal/config"
 	"polaris.example/grantd/internal/server/oidc"
@@ -98,7 +99,7 @@ func (s *Store) saveRecord(stored *record) error { return config.WritePrivateJSO
 // withLock excludes other processes while change runs. A provider that rotates
 // refresh tokens ends the session if two of them redeem the same one.
 func (s *Store) withLock(change func() error) error {
-	if err := os.MkdirAll(filepath.Dir(s.path), 0o700); err != nil {
+	if err := durable.CreateMissingDirectories(filepath.Dir(s.path)); err != nil {
 		return err
 	}
 	lock, err := filelock.LockDirectory(filepath.Dir(s.path))

@@ -7,13 +7,13 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
-	"os"
 	"strings"
 	"sync"
 	"time"
 
 	"golang.org/x/oauth2"
 
+	"polaris.example/grantd/internal/base/durable"
 	"polaris.example/grantd/internal/config"
 	"polaris.example/grantd/internal/server/oidc"
 )
@@ -184,7 +184,7 @@ func (s *Store) SignOut(ctx context.Context, revokeIDToken func(ctx context.Cont
 	err = s.withLock(func() error {
 		path, stored := cmp.Or(s.findFile(), s.path), &record{}
 		loadError := config.ReadJSON(path, stored)
-		if err := os.Remove(path); err != nil {
+		if err := durable.RemoveFile(path); err != nil {
 			return err
 		}
 		if loadError != nil {

@@ -12,14 +12,14 @@ import (
 
 // After a return to an earlier version, the export has writes and fields that the cluster does not know.
 
-func (r *replay) hasFormat(format migration.Format) bool {
-	return migration.DecodeFormat(r.status.GetClusterFormat()) >= format
+func hasFormat(status *pb.GetStatusResponse, format migration.Format) bool {
+	return migration.DecodeFormat(status.GetClusterFormat()) >= format
 }
 
 // adaptToFormat returns the writes that the cluster's format has, without later fields. It records the others as failures.
 func (r *replay) adaptToFormat(writes []*pb.Write) []*pb.Write {
 	return slices.DeleteFunc(slices.Clone(writes), func(write *pb.Write) bool {
-		if format := migration.Format(writekind.GetKind(write).GetMinFormat()); !r.hasFormat(format) {
+		if format := migration.Format(writekind.GetKind(write).GetMinFormat()); !hasFormat(r.status, format) {
 			r.failures = append(r.failures, fmt.Errorf("repeat %v: it needs cluster format %d; "+
 				"revoke the access that it denied, and pass --without-replay to accept-grants", write, format))
 			return true
@@ -28,13 +28,13 @@ func (r *replay) adaptToFormat(writes []*pb.Write) []*pb.Write {
 		case *pb.Write_SuspendSubject:
 			// The export has an event for each subject that was suspended.
 			// SCIM's suspension of a renamed user's former subject must not reach the present one.
-			operation.SuspendSubject.OmitsOtherSubjects = r.hasFormat(migration.Format5)
+			operation.SuspendSubject.OmitsOtherSubjects = hasFormat(r.status, migration.Format5)
 		case *pb.Write_RemoveMember:
-			if !r.hasFormat(migration.Format5) {
+			if !hasFormat(r.status, migration.Format5) {
 				operation.RemoveMember.Owner = "" // The owner can have adopted a membership of the backup.
 			}
 		case *pb.Write_RetireAuthority:
-			if !r.hasFormat(migration.Format5) {
+			if !hasFormat(r.status, migration.Format5) {
 				operation.RetireAuthority.ServerKeys = nil
 			}
 		}

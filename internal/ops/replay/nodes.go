@@ -113,7 +113,7 @@ func (r *replay) retireVoterKeys(ctx context.Context) error {
 
 // retireServerKeys repeats each lost retirement of server keys, by a put that leaves the entry of a voter as it is.
 func (r *replay) retireServerKeys(ctx context.Context) error {
-	if !r.hasFormat(migration.Format5) {
+	if !hasFormat(r.status, migration.Format5) {
 		return nil
 	}
 	for _, retirement := range r.lost.retirements {

@@ -37,7 +37,7 @@ func (h *lostHistory) trackDenyRule(event *pb.AuditEvent) bool {
 
 // repeatRuleActions gives each rule the actions that it gained through lost changes of action sets. Those changes are not repeated.
 func (r *replay) repeatRuleActions(ctx context.Context) error {
-	if !r.hasFormat(migration.Format5) {
+	if !hasFormat(r.status, migration.Format5) {
 		return nil // The cluster has no rule, and the put of each lost one is a failure.
 	}
 	for _, name := range slices.Sorted(maps.Keys(r.lost.addedActionsByRule)) {
@@ -74,7 +74,7 @@ func (h *lostHistory) trackCondition(event *pb.AuditEvent) bool {
 
 // conjoinConditions makes each lost put of a condition also require the present version, because that put can have widened it.
 func (r *replay) conjoinConditions(ctx context.Context) error {
-	if !r.hasFormat(migration.Format5) {
+	if !hasFormat(r.status, migration.Format5) {
 		return nil
 	}
 	for position, write := range r.lost.revocations {
@@ -117,9 +117,10 @@ func formatOperand(expression string) string {
 
 // includesCondition reports whether put is lost, or a result of conjoinConditions for it.
 func includesCondition(put, lost *pb.PutConditionRequest) bool {
+	isLastOperand := strings.HasSuffix(put.Expression, conjunction+formatOperand(lost.Expression))
 	return put.Name == lost.Name &&
 		!slices.ContainsFunc(lost.RequiredGroups, func(group string) bool { return !slices.Contains(put.RequiredGroups, group) }) &&
-		(lost.Expression == "" || put.Expression == lost.Expression || strings.HasSuffix(put.Expression, conjunction+formatOperand(lost.Expression)))
+		(lost.Expression == "" || put.Expression == lost.Expression || isLastOperand)
 }
 
 func getConditionName(write *pb.Write) string {
