@@ -15,34 +15,49 @@ import (
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/server/codec"
+	"polaris.example/grantd/internal/state"
+	"polaris.example/grantd/internal/state/kv"
+	"polaris.example/grantd/internal/state/statetest"
+	"polaris.example/grantd/internal/state/tables"
+	"polaris.example/grantd/internal/storage/memorykv"
 	"polaris.example/grantd/internal/wire"
 )
 
 // constantResultBackend answers every write with result.
 type constantResultBackend struct {
 	*fakeBackend
-	result *pb.WriteResult
+	summary *tables.Summary
+	result  *pb.WriteResult
 }
+
+func (b constantResultBackend) GetSummary() *tables.Summary { return b.summary }
 
 func (b constantResultBackend) Write(_ context.Context, _ *wire.Caller, writes []*pb.Write) ([]*pb.WriteResult, error) {
 	return slices.Repeat([]*pb.WriteResult{b.result}, len(writes)), nil
 }
 
 func TestResponseToWritesFitsTheClientsLimit(t *testing.T) {
+	machine := requireValue(state.Open(requireValue(memorykv.NewVolume().Open("state", kv.ProfileState)), state.Options{}))
+	requireValue(machine.Apply([]state.Entry{{Index: 1, Data: statetest.NewFirstEntry()}}))
 	text := strings.Repeat("x", 600)
 	granted := &pb.WriteResult{Index: 7, Grant: &pb.Grant{GrantId: testGrantID.String(), Resource: text, Actions: []string{"read"}}}
-	batch := &pb.BatchWriteRequest{Writes: slices.Repeat([]*pb.Write{newSubjectRevocation("user:b")}, codec.MaxBatchItems)}
+	revocation := newSubjectRevocation("user:b")
+	step := &pb.AtomicStep{Operation: &pb.AtomicStep_CreateGroup{CreateGroup: &pb.CreateGroupRequest{Group: "sre"}}}
+	atomic := &pb.Write{Operation: &pb.Write_AtomicWrite{
+		AtomicWrite: &pb.AtomicWriteRequest{OperationId: newOperationID(), Writes: []*pb.AtomicStep{step}},
+	}}
 	for name, test := range map[string]struct {
+		write        *pb.Write
 		result       *pb.WriteResult
 		keepsGrantID bool
 	}{
-		"grants":        {granted, true},
-		"errors":        {&pb.WriteResult{Error: apierror.New(apierror.NotFound, "%s", text).ToProto()}, false},
-		"atomic writes": {&pb.WriteResult{Index: 7, Results: slices.Repeat([]*pb.WriteResult{{Grant: &pb.Grant{GrantId: text}}}, 2)}, false},
+		"grants":        {revocation, granted, true},
+		"errors":        {revocation, &pb.WriteResult{Error: apierror.New(apierror.NotFound, "%s", text).ToProto()}, false},
+		"atomic writes": {atomic, &pb.WriteResult{Index: 7, Results: []*pb.WriteResult{{Grant: &pb.Grant{GrantId: text}}}}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := newFixture(t)
-			c := f.startServer(constantResultBackend{f.backend, test.result}).newClient("user:a")
+			f, batch := newFixture(t), &pb.BatchWriteRequest{Writes: slices.Repeat([]*pb.Write{test.write}, codec.MaxBatchItems)}
+			c := f.startServer(constantResultBackend{f.backend, machine.GetSummary(), test.result}).newClient("user:a")
 			results := requireValue(c.BatchWrite(t.Context(), batch)).Results
 			testutil.RequireEqual(t, "the number of results", len(results), len(batch.Writes))
 			testutil.RequireEqual(t, "the first result is abbreviated", results[0].GetAbbreviated(), false)
