@@ -62,7 +62,7 @@ func (b *backend) ForwardChecks(checks []protocol.Check, onDecided func(index in
 	})
 }
 
-// forwardQueries is Client.CheckAllAsync, and repeats without its context each check that a replica of version 0.4.0 refuses for that field.
+// forwardQueries is Client.CheckAllAsync, and repeats without its context each check for which isContextUnsupported holds.
 func (b *backend) forwardQueries(queries []client.Query, onResult func(index int, decision client.Decision, err error)) {
 	b.client.CheckAllAsync(queries, func(index int, decision client.Decision, err error) {
 		if !isContextUnsupported(err) {

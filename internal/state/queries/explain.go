@@ -72,7 +72,8 @@ func authorizeExplanation(r *Reader, caller *wire.Caller, query model.Query) *ap
 		return nil
 	}
 	refusal := r.summary.Access.Authorize(caller, access.ExplainAnyCheck, model.Pattern{Text: query.Resource})
-	if permission := r.summary.Access.ResolvePermission(caller, access.ExplainAnyCheck); refusal == nil && !permission.CoversResources(&query) {
+	permission := r.summary.Access.ResolvePermission(caller, access.ExplainAnyCheck)
+	if refusal == nil && !permission.CoversResources(&query) {
 		return access.ErrOutsideScopes
 	}
 	return refusal

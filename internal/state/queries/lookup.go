@@ -275,7 +275,8 @@ func listActions(
 	}
 	maps.DeleteFunc(isAllowed, func(_ string, value bool) bool { return !value })
 	path := model.Pattern{Text: query.Resource}
-	remaining := selectDenyRules(r.summary, e.snapshot, path.Intersects).restrictAccess(query.Subject, slices.Sorted(maps.Keys(isAllowed)), path)
+	rules := selectDenyRules(r.summary, e.snapshot, path.Intersects)
+	remaining := rules.restrictAccess(query.Subject, slices.Sorted(maps.Keys(isAllowed)), path)
 	deniedActions, sizeFailure := remaining.listDeniedActions()
 	if err := r.finishQuery(e.snapshot.GetChangedIndex(), cmp.Or(refusal, sizeFailure)); err != nil {
 		return nil, err
