@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>example.polaris</groupId>
   <artifactId>grantd</artifactId>
-  <version>0.5.0</version>
+  <version>0.6.0</version>
   <description>Client and servlet filter for the grantd permission service</description>
   <licenses>
     <license><name>Apache-2.0</name></license>

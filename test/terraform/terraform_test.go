@@ -34,7 +34,7 @@ func newWorkspace(t *testing.T) *workspace {
 	pluginDirectory := t.TempDir()
 	executable := filepath.Join(
 		pluginDirectory,
-		"polaris.example/polaris/grantd/0.5.0",
+		"polaris.example/polaris/grantd/0.6.0",
 		runtime.GOOS+"_"+runtime.GOARCH,
 		"terraform-provider-grantd",
 	)
