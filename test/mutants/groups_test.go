@@ -5,6 +5,14 @@ package mutants
 // groupMutants break memberships, action sets and renewals.
 var groupMutants = []mutant{
 	{
+		name: "a request states a path without its first membership",
+		edits: []edit{
+			{"state/tables/request_path.go", "FormatIDs(eligibility.Path.Memberships...)", "FormatIDs(eligibility.Path.Memberships[1:]...)"},
+		},
+		hasBundles:      true,
+		expectedFailure: "the memberships of a request do not lead",
+	},
+	{
 		name: "a delegation outlives the membership that it came through",
 		edits: []edit{
 			{"state/entity/grant_record.go", "append(record.Path, ParseOptionalID(content))", "nil"},

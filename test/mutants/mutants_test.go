@@ -40,6 +40,8 @@ type mutant struct {
 	hasGroups bool
 	// hasPolicy adds that workload with deny rules and conditions.
 	hasPolicy bool
+	// hasBundles adds that workload with elevations.
+	hasBundles bool
 	// expectedFailure is a regular expression. A failure for another reason does not count.
 	expectedFailure string
 }
@@ -122,7 +124,8 @@ func (m mutant) searchSeeds(t *testing.T, executable string, expected *regexp.Re
 	otherFailureCount := 0
 	for seed := 1; seed <= seedCount; seed++ {
 		output := runSimulator(t, executable, "-test.run=^TestSeeds$", "-seed-count=1",
-			fmt.Sprint("-first-seed=", seed), fmt.Sprint("-groups=", m.hasGroups), fmt.Sprint("-policy=", m.hasPolicy))
+			fmt.Sprint("-first-seed=", seed), fmt.Sprint("-groups=", m.hasGroups), fmt.Sprint("-policy=", m.hasPolicy),
+			fmt.Sprint("-bundles=", m.hasBundles))
 		if expected.MatchString(output) {
 			t.Logf("caught by seed %d: %s", seed, expected.FindString(output))
 			return true

@@ -5,6 +5,20 @@ package mutants
 // policyMutants break deny rules and conditions.
 var policyMutants = []mutant{
 	{
+		name: "a false condition is uncertain",
+		edits: []edit{
+			{"model/condition/evaluate.go", "case err == nil:", "case err == nil: result.Reason = pb.Reason_VALIDITY_UNCERTAIN"},
+		},
+		hasPolicy:       true,
+		expectedFailure: "no path to a matching grant gives the reason|the reason is not true of any link",
+	},
+	{
+		name:            "a true condition is uncertain",
+		edits:           []edit{{"model/condition/evaluate.go", "= pb.Reason_ALLOWED", "= pb.Reason_VALIDITY_UNCERTAIN"}},
+		hasPolicy:       true,
+		expectedFailure: "a valid path leads to a matching grant",
+	},
+	{
 		name: "an atomic write applies the steps before a refused one",
 		edits: []edit{
 			{

@@ -34,15 +34,6 @@ func (g *graph) addConditions() {
 	}
 }
 
-func (l *link) listConditions() (names []string) {
-	for ; l != nil; l = l.parent {
-		if l.condition != "" {
-			names = append(names, l.condition)
-		}
-	}
-	return names
-}
-
 // meetsConditions reports whether the conditions of l and its ancestors hold: certainly in a lower bound, and possibly in an upper one.
 func (b graphBound) meetsConditions(l *link, check *Check) bool {
 	subjects := []string{check.Subject}

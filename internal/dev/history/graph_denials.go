@@ -88,7 +88,7 @@ func (c *checker) findFaultInDenialCause(check *Check) *finding {
 func (b graphBound) hasDenyingPath(check *Check, isAccepted linkFilter, reasons ...pb.Reason) bool {
 	mayExist := func(l *link) bool { return b.isAdded(l.creation) }
 	isCause := func(l *link) bool {
-		return slices.ContainsFunc(reasons, func(reason pb.Reason) bool { return b.mayGiveReason(l, reason) })
+		return slices.ContainsFunc(reasons, func(reason pb.Reason) bool { return b.mayGiveReason(l, check, reason) })
 	}
 	// deniedGroups are those to which a path with such a membership leads.
 	var deniedGroups []grantee
@@ -106,7 +106,7 @@ func (b graphBound) hasDenyingPath(check *Check, isAccepted linkFilter, reasons 
 }
 
 // mayGiveReason takes a denial other than NO_GRANT. Neither the validity nor the revokes of a link without an ID are known.
-func (b graphBound) mayGiveReason(l *link, reason pb.Reason) bool {
+func (b graphBound) mayGiveReason(l *link, check *Check, reason pb.Reason) bool {
 	switch {
 	case l.id == "":
 		return true
@@ -118,7 +118,17 @@ func (b graphBound) mayGiveReason(l *link, reason pb.Reason) bool {
 		return b.latest < l.notBefore
 	default:
 		isInInterval := func(instant Time) bool { return b.earliest < instant && instant <= b.latest }
-		return isInInterval(l.notBefore) || len(l.listConditions()) > 0 || l.mayBeShortenedTo(b.earliest+1, b.latest) ||
+		return isInInterval(l.notBefore) || b.mayHaveUncertainCondition(l, check) || l.mayBeShortenedTo(b.earliest+1, b.latest) ||
 			slices.ContainsFunc(l.ends, func(end linkEnd) bool { return isInInterval(end.expiresAt) || end.write.outcome == unknown })
 	}
+}
+
+// mayHaveUncertainCondition reports whether the conditions of l may hold in a part of the interval, but need not hold in all of it.
+func (b graphBound) mayHaveUncertainCondition(l *link, check *Check) bool {
+	inAnyPart := b
+	inAnyPart.earliest, inAnyPart.latest = b.latest, b.earliest
+	isCertainAt := func(index uint64) bool {
+		return graphBound{graph: b.graph, isLower: true, index: index, earliest: b.earliest, latest: b.latest}.meetsConditions(l, check)
+	}
+	return inAnyPart.meetsConditions(l, check) && (!isCertainAt(b.index) || !isCertainAt(max(b.index, b.lastIndex)))
 }

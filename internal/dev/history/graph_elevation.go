@@ -182,6 +182,8 @@ func (g *graph) findFaultInElevation(op *operation, l *link) string {
 	case len(result.Grant.MembershipIds) > 0 && len(l.path) == len(result.Grant.MembershipIds) &&
 		!l.hasPath(request.Requester, grantee{group: request.StoredGroup}):
 		return "the memberships of an elevation do not lead from its requester to its group"
+	case g.hasBrokenReplaceablePath(op):
+		return "the memberships of a request do not lead from its requester to its group until its expiry"
 	case !slices.ContainsFunc(m.definitions[request.GetEntitlementId()], permitsRequest):
 		return "an elevation exceeds its entitlement or lacks approvals"
 	}

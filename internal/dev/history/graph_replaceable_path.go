@@ -122,3 +122,21 @@ func (g *graph) mayHavePathUntilExpiry(op *operation, request *pb.AccessRequest)
 	return slices.ContainsFunc(g.appendGroups([]grantee{{subject: request.Requester}}, upper.isValid),
 		func(reached grantee) bool { return slices.Contains(groups, reached.group) })
 }
+
+// hasBrokenReplaceablePath judges the path that an acknowledged write states for the request that it granted.
+func (g *graph) hasBrokenReplaceablePath(op *operation) bool {
+	result := op.graphWrite.result
+	request, stated := result.GetRequest(), &link{}
+	if request.GetStoredGroup() == "" || len(result.Grant.MembershipIds) > 0 {
+		return false
+	}
+	for _, id := range request.MembershipIds {
+		membership := g.linksByID[id]
+		if membership == nil {
+			return false // A write with an unknown outcome has created it.
+		}
+		stated.path = append(stated.path, membership)
+	}
+	return !stated.hasPath(request.Requester, grantee{group: request.StoredGroup}) ||
+		slices.ContainsFunc(stated.path, func(step *link) bool { return !step.mayLastUntil(toTime(result.Grant.ExpiresAt), op) })
+}

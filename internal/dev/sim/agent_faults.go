@@ -90,11 +90,14 @@ func (c *cluster) checkAtRandomAgent(query model.Query) {
 }
 
 // waitForSubleases fails the run unless every agent answers locally within subleaseTimeout, so that forwarding
-// everything fails. It exempts an agent whose site has only resumable machines, which must offer no sublease,
-// and one whose site is too distant for a lease.
+// everything fails. An agent whose site has only resumable machines must have no sublease instead.
+// An agent whose site is too distant for a lease is exempt.
 func (c *cluster) waitForSubleases() {
 	for _, a := range c.agents {
 		hasParent := slices.ContainsFunc(a.listParents(), func(m *machine) bool { return !m.isResumable() })
+		if !hasParent && a.hasSublease() {
+			c.recordFailure("%s answers locally, although each of its parents can resume from a memory image", a.name)
+		}
 		if hasParent && !c.options.DisableLeases && c.canHoldLease(a.name[:1]) && !c.runUntil(subleaseTimeout, a.hasSublease) {
 			c.recordFailure("%s does not answer locally: %s", a.name, a.mirror.GetStatus().Cause)
 		}

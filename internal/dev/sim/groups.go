@@ -78,6 +78,10 @@ func (w *workload) submitGroupStep(generator stepGenerator, step groupload.Step)
 		} else if result.Request != nil &&
 			result.Grant != nil {
 			w.counts[fmt.Sprint("group write: elevation, extension=", result.Request.ExtendedRequestId != "")]++
+			// No run has the 1,024 requests of one group beyond which a path is fixed. A fixed path has other rules in the history checker.
+			if len(result.Grant.MembershipIds) > 0 && w.options.MaxFormat == 0 {
+				w.recordFailure("request %s has a fixed path, expected a replaceable one", result.Request.RequestId)
+			}
 		}
 	}
 	w.operations = append(w.operations, next)

@@ -166,9 +166,9 @@ func (c *cluster) verifyThirdFault(healthy []*machine) []*machine {
 		}
 	}
 	const memberCount = model.MaxVoterCount - maxFaultyCount
-	// An election takes three round trips, and the two changes four.
+	// The timeout's fixed part has room for most of the seven round trips of an election and the two changes.
 	extraDelay := slices.Max(c.options.RoundTrips[:]) - slices.Max(polarisRoundTrips[:])
-	if !c.waitForMemberCount(healthy, memberCount, reductionTimeout+7*extraDelay) {
+	if !c.waitForMemberCount(healthy, memberCount, reductionTimeout+2*extraDelay) {
 		return healthy
 	}
 	index := c.random.IntN(memberCount)

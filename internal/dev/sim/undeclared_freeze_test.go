@@ -8,6 +8,7 @@ import (
 	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/protocol"
 	"polaris.example/grantd/internal/replica/witness"
 )
@@ -68,6 +69,16 @@ func TestSeedsWithoutIndependentCallers(t *testing.T) {
 // TestSeedsWithVMClock runs the random faults under may-freeze with a VMClock device, so that leases cover stream checks.
 func TestSeedsWithVMClock(t *testing.T) {
 	runSeedsWithOptions(t, Options{MayFreeze: true, HasVMClock: true})
+}
+
+// The seeds of TestSeeds draw no VMClock device, so most of their may-freeze clusters offer no sublease.
+func TestSeedsWithVMClockAndAgents(t *testing.T) {
+	for seed := FirstAgentSeed + *firstSeed; seed < FirstAgentSeed+*firstSeed+*seedCount; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			_, err := runCluster(Options{Seed: seed, MayFreeze: true, HasVMClock: true})
+			testutil.RequireNoError(t, err)
+		})
+	}
 }
 
 func runSeedsWithOptions(t *testing.T, options Options) {
