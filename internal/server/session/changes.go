@@ -129,10 +129,10 @@ func (c changeSet) addChange(snapshot *index.Snapshot, change feed.Change) {
 		c.addRevocation(newRecordKey(model.IDFromKey(kind.Remove)))
 	case *wire.IndexChange_RevokeSubject:
 		c.addRevocation(newHolderKey(kind.RevokeSubject.GetSubject()))
-	case *wire.IndexChange_AddDenyRule, *wire.IndexChange_EndDenyRule:
-		c[reachKey] = mayShorten
-		c.addScope("", change.Resource.Text, mayShorten)
 	default:
+		if decoded.GetAddDenyRule() != nil || decoded.GetEndDenyRule() != nil {
+			c[reachKey] = mayShorten
+		}
 		c.addScope("", change.Resource.Text, mayShorten)
 	}
 }
