@@ -8,7 +8,7 @@ var logArchiveMutants = []mutant{
 		name: "a restore skips the archived log",
 		edits: []edit{{
 			"ops/backup/apply_log.go",
-			"if !l.disk.ContainsPosition(chain.End) {",
+			"if replacesLog {",
 			"if false {",
 		}},
 		testPackage:     "ops/backup",
@@ -30,7 +30,7 @@ var logArchiveMutants = []mutant{
 		name: "a restore drops the audit archive",
 		edits: []edit{{
 			"ops/backup/node_archives.go",
-			"if len(sources) == 0 {",
+			"if a == nil || len(sources) == 0 {",
 			"if true {",
 		}},
 		testPackage:     "ops/backup",
