@@ -1,14 +1,11 @@
 package manifest
 
 import (
-	"bytes"
 	"cmp"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"maps"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -50,6 +47,8 @@ type parser struct {
 	defaultTTL *durationpb.Duration
 	valueCount int
 	errors     errorList
+	// foldedPositions has the start of each scalar whose lines YAML joins.
+	foldedPositions map[position]bool
 }
 
 // errorList keeps the errors of the lowest lines.
@@ -86,11 +85,11 @@ func (l *errorList) joinErrors() error {
 
 // ParseFile reads YAML or JSON. It checks the structure; only a state machine can check the values.
 func ParseFile(input io.Reader, parseTime TimeParser) (*File, error) {
-	root, err := readDocument(input)
+	p, file := &parser{parseTime: parseTime, foldedPositions: map[position]bool{}}, &File{}
+	root, err := p.readDocument(input)
 	if err != nil {
 		return nil, err
 	}
-	p, file := &parser{parseTime: parseTime}, &File{}
 	members := p.parseMapping(root, append([]string{"owner", "default_ttl", "fixtures", "tests"}, listSections()...))
 	if owner := members["owner"]; owner != nil {
 		file.Owner = p.parseText("owner", owner)
@@ -111,49 +110,6 @@ func ParseFile(input io.Reader, parseTime TimeParser) (*File, error) {
 		file.Assertions = append(file.Assertions, p.parseAssertion(node))
 	}
 	return file, p.errors.joinErrors()
-}
-
-func readDocument(input io.Reader) (*yaml.Node, error) {
-	content, err := io.ReadAll(io.LimitReader(input, maxFileBytes+1))
-	if err != nil {
-		return nil, err
-	}
-	if len(content) > maxFileBytes {
-		return nil, fmt.Errorf("the file exceeds the limit of %d MiB; split it into files with different owners", maxFileBytes>>20)
-	}
-	if json.Valid(content) {
-		content = surrogatePairPattern.ReplaceAllFunc(content, decodeSurrogatePair)
-	}
-	var root *yaml.Node
-	for decoder := yaml.NewDecoder(bytes.NewReader(content)); ; {
-		var document yaml.Node
-		switch err := decoder.Decode(&document); {
-		case errors.Is(err, io.EOF) && root == nil:
-			return nil, errors.New(`the file is empty; expected at least a line such as "owner: payments"`)
-		case errors.Is(err, io.EOF):
-			return root, nil
-		case err != nil:
-			return nil, fmt.Errorf(`%s (indent with spaces, and quote a value that starts with "*", "!" or "@")`,
-				strings.TrimPrefix(err.Error(), "yaml: "))
-		case isAbsent(document.Content[0]):
-		case root != nil:
-			return nil, fmt.Errorf(`line %d: a second document starts here; remove its "---"`, document.Line)
-		default:
-			root = document.Content[0]
-		}
-	}
-}
-
-// surrogatePairPattern also matches an escaped backslash, so that no match starts within one.
-var surrogatePairPattern = regexp.MustCompile(`\\\\|\\u[dD][89abAB]\w\w\\u\w{4}`)
-
-// decodeSurrogatePair replaces the one escape of JSON that YAML lacks.
-func decodeSurrogatePair(escape []byte) []byte {
-	var text string
-	if len(escape) == 2 || json.Unmarshal([]byte(`"`+string(escape)+`"`), &text) != nil {
-		return escape
-	}
-	return []byte(text)
 }
 
 func listSections() (names []string) {
@@ -249,8 +205,13 @@ func (p *parser) parseText(name string, node *yaml.Node) string {
 	case node.Kind != yaml.ScalarNode:
 		p.errors.addError(node.Line, `%s: expected a single value; quote one that contains ": " or starts with "[" or "{"`, name)
 	case node.Style&yaml.TaggedStyle != 0 && node.Tag != "!!str":
-		p.errors.addError(node.Line, `%s: %s is read as a YAML tag; quote a value that starts with "!"`, name, model.Quote(node.Tag))
+		if strings.HasPrefix(node.Tag, "!!") { // inspectSource has refused any other tag.
+			p.addTagError(node.Line, name, node.Tag)
+		}
 	case !isAbsent(node) && node.Value != "":
+		if cause := p.findMisreading(name, node); cause != "" {
+			p.errors.addError(node.Line, "%s: %s %s", name, model.Quote(node.Value), cause)
+		}
 		return node.Value
 	case !MayBeEmpty(name):
 		p.errors.addError(node.Line, "%s has no value; set one, or remove the key", name)
