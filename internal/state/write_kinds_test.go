@@ -176,6 +176,16 @@ func requireOrder(t *testing.T, early, late *pb.Write, succeeded, reorderedSucce
 	}
 }
 
+func TestAdditionOfAMovedMemberIsReportedButNotRefusedAfterItsRemoval(t *testing.T) {
+	f := statetest.NewFixture(t)
+	newAddition := func(subject string) *pb.Write { return f.ParseWrite(`add_member {group: "new" subject: %q}`, subject) }
+	removal, finished := f.ParseWrite(`remove_member {group: "old" subject: "alice"}`), writekind.OrderSet{}
+	finished.AddWrite(removal)
+	testutil.RequireEqual(t, "the same member depends on the order", finished.DependsOnOrder(newAddition("alice")), true)
+	testutil.RequireEqual(t, "another member depends on the order", finished.DependsOnOrder(newAddition("bob")), false)
+	testutil.RequireEqual(t, "constraint count", len(writekind.ListOrderConstraints([]*pb.Write{newAddition("alice"), removal})), 0)
+}
+
 func TestAtomicWriteIsClassifiedLikeItsStep(t *testing.T) {
 	s := newSampleState(t)
 	samples, key := s.listSamples("alice"), state.CostKey{Subject: "admin"}

@@ -178,19 +178,33 @@ func appendIndirectChanges(changes []change, write *pb.Write) []change {
 	return changes
 }
 
+// listChangesWithMoves adds the changes by which a member moves between groups. Requested access survives a move only if the
+// addition runs first. A late addition restores nothing and undoes nothing, so the cluster accepts it, and only an OrderSet reports it.
+func listChangesWithMoves(write *pb.Write) []change {
+	changes := listChanges(write)
+	for step := range WalkSteps(write) {
+		if added := step.GetAddMember(); added != nil {
+			changes = append(changes, change{target{"groups of", added.Subject + added.MemberGroup}, addition})
+		} else if removed := step.GetRemoveMember(); removed != nil {
+			changes = append(changes, change{target{"groups of", removed.Subject + removed.MemberGroup}, removal})
+		}
+	}
+	return changes
+}
+
 // OrderSet is a set of writes, by their effects on each target.
 type OrderSet map[target]effects
 
 // AddWrite adds write to the set.
 func (s OrderSet) AddWrite(write *pb.Write) {
-	for _, c := range listChanges(write) {
+	for _, c := range listChangesWithMoves(write) {
 		s[c.target] |= c.effect
 	}
 }
 
 // DependsOnOrder reports whether it can matter if write runs before or after the set's writes.
 func (s OrderSet) DependsOnOrder(write *pb.Write) bool {
-	return slices.ContainsFunc(listChanges(write), func(c change) bool {
+	return slices.ContainsFunc(listChangesWithMoves(write), func(c change) bool {
 		commuting := c.effect &^ replacement
 		return s[c.target]&^commuting != 0
 	})

@@ -11,6 +11,7 @@ import (
 	"polaris.example/grantd/internal/state/access"
 	"polaris.example/grantd/internal/state/entity"
 	"polaris.example/grantd/internal/state/execution"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/validation"
 )
 
@@ -61,7 +62,19 @@ func (o putOperation) validateActions() (failure *apierror.Error) {
 
 // NeedsNoClock is true for a rule with an absolute end that replaces none, because such a write cannot add access.
 func (o putOperation) NeedsNoClock(e *execution.Context) bool {
+	// A caller that may not put rules must not learn which names exist.
+	if e.HasRule(migration.RulesWithMissingNamesNeedClock) && e.IsAuthorized(access.PutDenyRule, access.Cluster) && o.hasMissingName(e) {
+		return false
+	}
 	return o.ExpiresAt != nil && (o.CreateOnly || e.Summary.FindDenyRule(o.Name) == nil)
+}
+
+func (o putOperation) hasMissingName(e *execution.Context) bool {
+	isMissingGroup := func(group string) bool {
+		_, refusal := e.Groups.FindLiveGroup(exceptGroupsField, group)
+		return refusal != nil
+	}
+	return e.ActionSets.CheckNames(validation.ActionSetsField, o.ActionSets) != nil || slices.ContainsFunc(o.ExceptGroups, isMissingGroup)
 }
 
 func (o putOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
