@@ -35,10 +35,16 @@ var sixVoterMutants = []mutant{
 		expectedFailure: `c1 is not ready`,
 	},
 	{
+		name:            "hung disks cause no reduction",
+		edits:           []edit{{resizePath, "cluster.Peers.GetPeer(member.Node).IsApplyStalled(cluster.Now)", "false"}},
+		scenario:        "TestHungDisksCauseAReduction",
+		expectedFailure: `expected 4 voters`,
+	},
+	{
 		name:            "expansion relies on the leader's links",
 		edits:           []edit{{resizePath, " && l.keepsMembersServing(additions)", ""}},
 		scenario:        "TestFencedStandbyJoinsNoExpansion",
-		expectedFailure: `expected ALLOWED`,
+		expectedFailure: `is still a standby`,
 	},
 	{
 		name:            "expansion ignores the standby's unapplied entries",

@@ -47,6 +47,9 @@ func TestFencedStandbyJoinsNoExpansion(t *testing.T) {
 	s.network.healPartitions()
 	s.streamChecks(serving, 6*time.Second, s.expectAllowed)
 	s.runFor(3 * time.Second)
+	if current := serving[0].getStatus().Membership; slices.Contains(current.Voters, standby.name) {
+		t.Errorf("the membership is %v, expected that the fenced c1 is still a standby", current)
+	}
 	s.network.intercept = nil
 	s.runFor(4 * time.Second)
 	s.requireReady(standby)
@@ -105,7 +108,7 @@ func TestHungDisksCountAsFailedVotersInTheStatus(t *testing.T) {
 	hung := s.getOthers(s.getLeader())[3:]
 	for count, m := range hung {
 		m.process.isDiskHung = true
-		s.runFor(6 * time.Second)
+		s.runFor(5500 * time.Millisecond)
 		s.expectToleratedFailures(s.machines[0], int32(1-count))
 		s.expectToleratedFailures(m, int32(1-count))
 	}
@@ -113,4 +116,31 @@ func TestHungDisksCountAsFailedVotersInTheStatus(t *testing.T) {
 		m.process.repairHungDisk()
 	}
 	s.requireSixReadyVoters()
+}
+
+func TestHungDisksCauseAReduction(t *testing.T) {
+	for _, hungCount := range []int{1, 2} {
+		t.Run(fmt.Sprint(hungCount, " of two faulty voters"), func(t *testing.T) {
+			s := newScenario(t, newSixVoterOptions(1))
+			target, members, faulty := s.requireGrant(s.machines[0], time.Hour), s.machines[:4], s.machines[4:]
+			for position, m := range faulty {
+				if m.process.isDiskHung = true; position >= hungCount {
+					m.killProcess()
+				}
+			}
+			s.runFor(5 * time.Second)
+			s.requireMemberCount(members, 4)
+			s.stopVoters("a1")
+			// The voters with a hung disk still count six members, and must not allow the revoked grant.
+			s.streamChecks(s.machines[1:], 3*time.Second, ignoreCheck)
+			s.requireRevoke(members[1], target)
+			s.runFor(3 * time.Second)
+			s.verifyService(members[1:])
+			for _, m := range faulty[:hungCount] {
+				m.process.repairHungDisk()
+			}
+			restartReplicas(s.machines)
+			s.requireSixReadyVoters()
+		})
+	}
 }
