@@ -216,3 +216,28 @@ func TestVerificationRefusesASegmentThatHidesItsRecords(t *testing.T) {
 		requireErrorText(t, err, fragment)
 	}
 }
+
+func TestKnownIssueVerificationAcceptsAHeaderThatHidesAChangeOfPolicy(t *testing.T) {
+	t.Parallel()
+	v, directory := newTestVoter(t, 1), t.TempDir()
+	v.runWrite(`put_deny_rule {name: "freeze" resource: "docs" actions: "read" ttl {seconds: 3600}}`)
+	v.sealAuditSegment("alice")
+	v.followOnce(directory)
+	paths, _ := filepath.Glob(filepath.Join(directory, auditarchive.DirectoryName, "*.segment"))
+	testutil.RequireNoError(t, editFile(func(content []byte) []byte {
+		reader := bytes.NewBuffer(content)
+		header, err := audit.ReadSegmentHeader(reader)
+		testutil.RequireNoError(t, err)
+		testutil.RequireEqual(t, "has_policy_change", header.HasPolicyChange, true)
+		header.HasPolicyChange = false
+		encodedHeader, err := header.MarshalVT()
+		testutil.RequireNoError(t, err)
+		return append(frame.Append(nil, encodedHeader), reader.Bytes()...)
+	})(paths[len(paths)-1]))
+	testutil.ExpectFailure(t, "was accepted", func() error {
+		if _, err := Verify(Input{BackupPath: directory}, ""); err == nil {
+			return errors.New("a header that hides a deny rule from past lookups was accepted")
+		}
+		return nil
+	})
+}
