@@ -19,6 +19,8 @@ type Condition struct {
 	Name string
 	// Expression is empty, or CEL as package condition defines it.
 	Expression string
+	// CoercesValues makes Expression convert the numbers, times and addresses of a context to the types that it needs.
+	CoercesValues bool
 	// RequiredGroups has the groups of each of which the checked subject must be a member.
 	RequiredGroups []string
 	// IsDeleted is set once the condition or one of RequiredGroups is deleted. It then never holds.

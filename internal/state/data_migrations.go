@@ -3,6 +3,7 @@ package state
 import (
 	"polaris.example/grantd/internal/state/execution"
 	"polaris.example/grantd/internal/state/migration"
+	"polaris.example/grantd/internal/state/writes/conditions"
 	"polaris.example/grantd/internal/state/writes/provisioning"
 )
 
@@ -20,6 +21,7 @@ type dataMigration struct {
 var dataMigrations = []dataMigration{
 	{migration.Format5, provisioning.MigrateSuspensions},
 	{migration.Format5, provisioning.MigratePeople},
+	{migration.Format6, conditions.MigrateConditions},
 }
 
 // migrateData runs the migrations of the formats after previous, up to the cluster format.

@@ -685,6 +685,7 @@ type IndexCondition struct {
 	RequiredGroups []string               `protobuf:"bytes,3,rep,name=required_groups,json=requiredGroups,proto3" json:"required_groups,omitempty"`
 	IsDeleted      bool                   `protobuf:"varint,4,opt,name=is_deleted,json=isDeleted,proto3" json:"is_deleted,omitempty"`
 	Index          uint64                 `protobuf:"varint,5,opt,name=index,proto3" json:"index,omitempty"`
+	CoercesValues  bool                   `protobuf:"varint,6,opt,name=coerces_values,json=coercesValues,proto3" json:"coerces_values,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -752,6 +753,13 @@ func (x *IndexCondition) GetIndex() uint64 {
 		return x.Index
 	}
 	return 0
+}
+
+func (x *IndexCondition) GetCoercesValues() bool {
+	if x != nil {
+		return x.CoercesValues
+	}
+	return false
 }
 
 // IndexDenyRule is a model.DenyRule.
@@ -1433,7 +1441,7 @@ const file_grantd_wire_v1_feed_proto_rawDesc = "" +
 	"\rend_deny_rule\x18\n" +
 	" \x01(\v2\x1d.grantd.wire.v1.IndexDenyRuleH\x00R\vendDenyRule\x12E\n" +
 	"\rput_condition\x18\v \x01(\v2\x1e.grantd.wire.v1.IndexConditionH\x00R\fputConditionB\x06\n" +
-	"\x04kind\"\xa2\x01\n" +
+	"\x04kind\"\xc9\x01\n" +
 	"\x0eIndexCondition\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1e\n" +
 	"\n" +
@@ -1442,7 +1450,8 @@ const file_grantd_wire_v1_feed_proto_rawDesc = "" +
 	"\x0frequired_groups\x18\x03 \x03(\tR\x0erequiredGroups\x12\x1d\n" +
 	"\n" +
 	"is_deleted\x18\x04 \x01(\bR\tisDeleted\x12\x14\n" +
-	"\x05index\x18\x05 \x01(\x04R\x05index\"\xfa\x01\n" +
+	"\x05index\x18\x05 \x01(\x04R\x05index\x12%\n" +
+	"\x0ecoerces_values\x18\x06 \x01(\bR\rcoercesValues\"\xfa\x01\n" +
 	"\rIndexDenyRule\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bresource\x18\x02 \x01(\tR\bresource\x12\x18\n" +

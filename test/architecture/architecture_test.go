@@ -46,7 +46,7 @@ var pureNamesByImport = map[string][]string{
 	"google.golang.org/grpc":            {"Unauthenticated"},
 	modulePrefix + "internal/base/wait": nil,
 
-	"net":       {"SplitHostPort", "PathUnescape"},
+	"net":       {"SplitHostPort", "PathUnescape", "ParseAddr"},
 	"math/rand": {"Rand"},
 	"time": {
 		"Time",

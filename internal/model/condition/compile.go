@@ -42,13 +42,20 @@ const (
 )
 
 var getEnvironment = sync.OnceValues(func() (*cel.Env, error) {
-	return cel.NewEnv(append(declareTimeTests(),
+	return cel.NewEnv(append(slices.Concat(declareTimeTests(), declareCoercions()),
 		cel.Variable(contextVariable, cel.MapType(cel.StringType, cel.DynType)), cel.Variable(nowVariable, intervalType),
 		cel.CrossTypeNumericComparisons(true), ext.Network(),
 		cel.ASTValidators(cel.ValidateDurationLiterals(), cel.ValidateTimestampLiterals(), cel.ValidateRegexLiterals(),
 			cel.ValidateRegexProgramSizeLimit(maxRegexInstructionCount)),
 	)...)
 })
+
+// Source is what a Program is compiled from.
+type Source struct {
+	Expression string
+	// CoercesValues is that of model.Condition.
+	CoercesValues bool
+}
 
 // Program is a compiled expression. It is safe for concurrent use.
 type Program struct {
@@ -72,9 +79,12 @@ func Validate(field, expression string) *apierror.Error {
 			return failure
 		}
 	}
-	program := compileProgram(expression)
-	if program.err != nil {
-		return apierror.NewInvalid(field, "%v", program.err)
+	program := compileProgram(Source{Expression: expression, CoercesValues: true})
+	if err = program.err; err == nil {
+		err = findMistake(program.checked.NativeRep())
+	}
+	if err != nil {
+		return apierror.NewInvalid(field, "%v", err)
 	}
 	estimate, err := environment.EstimateCost(program.checked, sizeEstimator(model.MaxContextElements))
 	if err != nil {
@@ -94,13 +104,13 @@ func Validate(field, expression string) *apierror.Error {
 	return nil
 }
 
-func compileProgram(expression string) *Program {
+func compileProgram(source Source) *Program {
 	environment, err := getEnvironment()
 	if err != nil {
 		return &Program{err: err}
 	}
 	program := &Program{}
-	if program.checked, err = checkExpression(environment, expression); err != nil {
+	if program.checked, err = checkExpression(environment, source.Expression, flattenTypes); err != nil {
 		return &Program{err: err}
 	}
 	program.regexSizes = map[string]regexSize{}
@@ -111,7 +121,14 @@ func compileProgram(expression string) *Program {
 		size := contextSize{byteCount: byteCount, length: min(byteCount/minElementBytes, model.MaxContextElements)}
 		program.stepCounts = append(program.stepCounts, program.estimateSteps(size))
 	}
-	program.compiled, program.err = environment.Program(program.checked, cel.EvalOptions(cel.OptOptimize))
+	// The coercions hide types, so the errors and the estimate come from the expression without them.
+	evaluated := program.checked
+	if source.CoercesValues {
+		if evaluated, err = checkExpression(environment, source.Expression, flattenTypes, insertCoercions); err != nil {
+			return &Program{err: err}
+		}
+	}
+	program.compiled, program.err = environment.Program(evaluated, cel.EvalOptions(cel.OptOptimize))
 	return program
 }
 
@@ -123,13 +140,15 @@ func (p *Program) estimateSteps(size contextSize) int {
 	return math.MaxInt32
 }
 
-func checkExpression(environment *cel.Env, expression string) (*cel.Ast, error) {
+func checkExpression(environment *cel.Env, expression string, rewrites ...func(*ast.AST)) (*cel.Ast, error) {
 	checked, issues := environment.Parse(expression)
 	if issues.Err() == nil {
 		if err := requireLiterals(ast.NavigateAST(checked.NativeRep())); err != nil {
 			return nil, err
 		}
-		flattenTypes(checked.NativeRep())
+		for _, rewrite := range rewrites {
+			rewrite(checked.NativeRep())
+		}
 		checked, issues = environment.Check(checked)
 	}
 	if issues.Err() != nil {
@@ -188,25 +207,25 @@ func (sizeEstimator) EstimateCallCost(string, string, *cost.AstNode, []cost.AstN
 	return nil
 }
 
-// programsByExpression is copied on write. Of two concurrent additions one is lost, which costs only another compilation.
-var programsByExpression atomic.Pointer[map[string]*Program]
+// programsBySource is copied on write. Of two concurrent additions one is lost, which costs only another compilation.
+var programsBySource atomic.Pointer[map[Source]*Program]
 
-// GetProgram compiles expression once for the process, and does not retain the argument.
+// GetProgram compiles source once for the process, and does not retain the argument.
 // An expression that does not compile gives a Program whose every evaluation fails.
-func GetProgram(expression string) *Program {
-	cached := programsByExpression.Load()
+func GetProgram(source Source) *Program {
+	cached := programsBySource.Load()
 	if cached != nil {
-		if program := (*cached)[expression]; program != nil {
+		if program := (*cached)[source]; program != nil {
 			return program
 		}
 	}
-	expression = strings.Clone(expression)
-	program := compileProgram(expression)
-	next := map[string]*Program{expression: program}
+	source.Expression = strings.Clone(source.Expression)
+	program := compileProgram(source)
+	next := map[Source]*Program{source: program}
 	if cached != nil && len(*cached) < maxCachedProgramCount {
 		maps.Copy(next, *cached)
 	}
-	programsByExpression.Store(&next)
+	programsBySource.Store(&next)
 	return program
 }
 

@@ -18,6 +18,10 @@ func parseContext(t testing.TB, text string) model.Context {
 	return parsed
 }
 
+func getCoercingProgram(expression string) *Program {
+	return GetProgram(Source{Expression: expression, CoercesValues: true})
+}
+
 func TestOnlyATrueExpressionAllows(t *testing.T) {
 	const (
 		allowed, failed    = pb.Reason_ALLOWED, pb.Reason_CONDITION_FAILED
@@ -59,14 +63,14 @@ func TestOnlyATrueExpressionAllows(t *testing.T) {
 		{`now.isWithin(context.a, 1) || context.a.isAfter(1)`, `{"a": "x"}`, failed},
 	} {
 		testutil.RequireEqual(t, "the refusal of "+test.expression, Validate("expression", test.expression), nil)
-		if result := GetProgram(test.expression).Evaluate(parseContext(t, test.fields), testInterval); result.Reason != test.expected {
+		if result := getCoercingProgram(test.expression).Evaluate(parseContext(t, test.fields), testInterval); result.Reason != test.expected {
 			t.Errorf("%s with %s gives %+v, expected %v", test.expression, test.fields, result, test.expected)
 		}
 	}
 }
 
 func TestATestOfTheTimeBoundsTheResult(t *testing.T) {
-	result := GetProgram(`now.isWithin(duration("10s"), 1799999995)`).Evaluate(model.Context{}, testInterval)
+	result := getCoercingProgram(`now.isWithin(duration("10s"), 1799999995)`).Evaluate(model.Context{}, testInterval)
 	testutil.RequireEqual(t, "result", result, Result{Reason: pb.Reason_ALLOWED, NotBefore: 1_799_999_985e9, ExpiresAt: 1_800_000_005e9})
 }
 
@@ -100,7 +104,7 @@ func BenchmarkEvaluate(b *testing.B) {
 		b.Run(name, func(b *testing.B) {
 			b.ReportAllocs()
 			for b.Loop() {
-				GetProgram(expression).Evaluate(fields, testInterval)
+				getCoercingProgram(expression).Evaluate(fields, testInterval)
 			}
 		})
 	}

@@ -29,18 +29,23 @@ func flattenTypes(parsed *ast.AST) {
 			selected = append(selected, node.AsCall().Args()...)
 		}
 	}))
-	factory, nextID := ast.NewExprFactory(), ast.MaxID(parsed)
+	nextID := ast.MaxID(parsed)
 	for _, node := range selected {
-		if node.Kind() == ast.LiteralKind {
-			continue
+		if node.Kind() != ast.LiteralKind {
+			wrapInCall(parsed, node, overloads.TypeConvertDyn, nextID)
+			nextID++
 		}
-		// The checker reports an error at the position of a node's ID.
-		argument := factory.NewUnspecifiedExpr(nextID)
-		argument.SetKindCase(node)
-		if position, isKnown := parsed.SourceInfo().GetOffsetRange(node.ID()); isKnown {
-			parsed.SourceInfo().SetOffsetRange(nextID, position)
-		}
-		node.SetKindCase(factory.NewCall(node.ID(), overloads.TypeConvertDyn, argument))
-		nextID++
 	}
+}
+
+// wrapInCall replaces node by a call of function, whose argument is the former node with the unused argumentID.
+func wrapInCall(parsed *ast.AST, node ast.Expr, function string, argumentID int64) {
+	factory := ast.NewExprFactory()
+	argument := factory.NewUnspecifiedExpr(argumentID)
+	argument.SetKindCase(node)
+	// The checker reports an error at the position of a node's ID.
+	if position, isKnown := parsed.SourceInfo().GetOffsetRange(node.ID()); isKnown {
+		parsed.SourceInfo().SetOffsetRange(argumentID, position)
+	}
+	node.SetKindCase(factory.NewCall(node.ID(), function, argument))
 }

@@ -13,6 +13,8 @@ import (
 	"polaris.example/grantd/internal/model"
 )
 
+const isAfterFunction, isBeforeFunction, isWithinFunction = "isAfter", "isBefore", "isWithin"
+
 var intervalType = cel.OpaqueType("DecisionInterval")
 
 // intervalValue is the variable "now". A test whose value differs within the interval gives an error,
@@ -67,13 +69,13 @@ func declareTimeTests() []cel.EnvOption {
 			})))
 	}
 	return []cel.EnvOption{
-		declareTest("isAfter", func(now *intervalValue, instant model.Time, _ []ref.Val) ref.Val {
+		declareTest(isAfterFunction, func(now *intervalValue, instant model.Time, _ []ref.Val) ref.Val {
 			return now.testAfter(instant)
 		}, intervalType, cel.DynType),
-		declareTest("isBefore", func(now *intervalValue, instant model.Time, _ []ref.Val) ref.Val {
+		declareTest(isBeforeFunction, func(now *intervalValue, instant model.Time, _ []ref.Val) ref.Val {
 			return now.testBefore(instant)
 		}, intervalType, cel.DynType),
-		declareTest("isWithin", func(now *intervalValue, instant model.Time, arguments []ref.Val) ref.Val {
+		declareTest(isWithinFunction, func(now *intervalValue, instant model.Time, arguments []ref.Val) ref.Val {
 			return now.testWithin(arguments[1].(types.Duration).Duration, instant)
 		}, intervalType, cel.DurationType, cel.DynType),
 	}

@@ -44,7 +44,9 @@ func TestCompilationIsBoundedForGrowingTypes(t *testing.T) {
 		"[1]" + strings.Repeat(".map(x,{1:{1:x}})", 60) + "==[]",
 	} {
 		var program *Program
-		if allocatedBytes := measureAllocatedBytes(func() { program = compileProgram(expression) }); allocatedBytes > 64<<20 {
+		if allocatedBytes := measureAllocatedBytes(
+			func() { program = compileProgram(Source{Expression: expression, CoercesValues: true}) },
+		); allocatedBytes > 64<<20 {
 			t.Errorf("compiling %.60s allocated %d MiB", expression, allocatedBytes>>20)
 		}
 		testutil.RequireNoError(t, program.err)
@@ -91,7 +93,7 @@ func TestStoredExpressionIsEvaluatedOnlyWithinTheLimit(t *testing.T) {
 		{secretScan, newLabelContext(t, 3, 3300), pb.Reason_ALLOWED},
 		{secretScan, newLabelContext(t, 30, 100), pb.Reason_ALLOWED},
 	} {
-		result := GetProgram(test.expression).Evaluate(test.checkContext, testInterval)
+		result := getCoercingProgram(test.expression).Evaluate(test.checkContext, testInterval)
 		if result.Reason != test.expected || test.expected != pb.Reason_ALLOWED && !strings.Contains(result.Err.Error(), "simpler") {
 			t.Errorf("%.60s gives %+v, expected %v", test.expression, result, test.expected)
 		}
@@ -99,12 +101,12 @@ func TestStoredExpressionIsEvaluatedOnlyWithinTheLimit(t *testing.T) {
 }
 
 func TestCostFollowsTheBytesOfTheContext(t *testing.T) {
-	program := GetProgram(`context.text.matches("[a-z]{20,60}=")`)
+	program := getCoercingProgram(`context.text.matches("[a-z]{20,60}=")`)
 	// A match of 3,000 bytes can visit each of the 100 instructions for each byte.
 	if cost := program.EstimateCost(newLabelContext(t, 1, 3000)); cost < 300_000 {
 		t.Errorf("the cost on a long text is %d, expected at least 300,000", cost)
 	}
-	if cost := GetProgram(`context.mfa == true`).EstimateCost(newLabelContext(t, 128, 3000)); cost > 10 {
+	if cost := getCoercingProgram(`context.mfa == true`).EstimateCost(newLabelContext(t, 128, 3000)); cost > 10 {
 		t.Errorf("the cost of a flag beside a long text is %d, expected at most 10", cost)
 	}
 }
@@ -129,7 +131,7 @@ func TestRandomExpressionsStayWithinTheirEstimates(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	for range 400 {
 		expression := fmt.Sprintf("[dyn(context.text)].all(x, [%s].all(y, y == y && size(y) %% 2 == 0))", drawList(random, 1+random.IntN(4)))
-		program := compileProgram(expression)
+		program := compileProgram(Source{Expression: expression, CoercesValues: true})
 		stepCount, err := program.getStepCount(checkContext)
 		if err != nil || stepCount > MaxStepCount {
 			continue
@@ -140,7 +142,7 @@ func TestRandomExpressionsStayWithinTheirEstimates(t *testing.T) {
 		if allocatedBytes > uint64(stepCount*bytesPerStep+decodingBytes) {
 			t.Errorf("%s allocated %d bytes in an estimated %d steps", expression, allocatedBytes, stepCount)
 		}
-		// Flattening the types must not change the value of an expression that has a type without it.
+		// Flattening the types and coercing the values must not change the value of an expression that has a type without them.
 		if checked, issues := environment.Compile(expression); issues.Err() == nil {
 			program.compiled, err = environment.Program(checked, cel.EvalOptions(cel.OptOptimize))
 			testutil.RequireNoError(t, err)

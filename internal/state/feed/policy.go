@@ -35,12 +35,13 @@ func decodeDenyRule(encoded *wire.IndexDenyRule) model.DenyRule {
 func (r *Recorder) PutCondition(next model.Condition) {
 	r.recordGlobalChange(&wire.IndexChange{Kind: &wire.IndexChange_PutCondition{PutCondition: &wire.IndexCondition{
 		Name: next.Name, Expression: next.Expression, RequiredGroups: next.RequiredGroups, IsDeleted: next.IsDeleted, Index: next.ChangedIndex,
+		CoercesValues: next.CoercesValues,
 	}}})
 }
 
 func decodeCondition(encoded *wire.IndexCondition) model.Condition {
 	return model.Condition{
 		Name: encoded.Name, Expression: encoded.Expression, RequiredGroups: encoded.RequiredGroups,
-		IsDeleted: encoded.IsDeleted, ChangedIndex: encoded.Index,
+		IsDeleted: encoded.IsDeleted, ChangedIndex: encoded.Index, CoercesValues: encoded.CoercesValues,
 	}
 }

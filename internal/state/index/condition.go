@@ -26,6 +26,7 @@ type conditionVersion struct {
 	expression     reference
 	requiredGroups nameSet
 	isDeleted      bool
+	coercesValues  bool
 	// isFirst is set if the index has never had an earlier version.
 	isFirst bool
 }
@@ -44,7 +45,7 @@ func (w *ConditionWriter) PutCondition(next model.Condition) {
 	head, ref := allocator.MarkWritten(&x.arena.Allocator, x.arena.getConditionHead(name)), x.arena.AllocateBlock(conditionVersionBytes)
 	version := x.arena.getConditionVersion(ref)
 	version.index, version.isDeleted, version.isFirst = next.ChangedIndex, next.IsDeleted, head.latest.Load() == 0
-	if next.Expression != "" {
+	if version.coercesValues = next.CoercesValues; next.Expression != "" {
 		version.expression = x.acquireName(expressionPrefix+next.Expression, x.hasher.hashText(expressionPrefix+next.Expression))
 	}
 	version.requiredGroups.acquireNames(x, model.GetGroupKey(""), next.RequiredGroups, nil)

@@ -125,7 +125,8 @@ func (r policyReader) evaluateCondition(name reference) conditionResult {
 		r.addRequiredGroups(name, version, scope.subject, &result)
 	}
 	if version.expression != 0 && !scope.skipsExpressions && result.Reason != pb.Reason_CONDITION_FAILED {
-		program := condition.GetProgram(r.arena.getName(version.expression).getText()[len(expressionPrefix):])
+		expression := r.arena.getName(version.expression).getText()[len(expressionPrefix):]
+		program := condition.GetProgram(condition.Source{Expression: expression, CoercesValues: version.coercesValues})
 		r.meter.countSteps(program.EstimateCost(scope.checkContext))
 		interval := r.interval
 		if r.startedThrough != 0 {

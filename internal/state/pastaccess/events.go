@@ -40,7 +40,7 @@ func (s *State) applyEvent(event auditlog.Event) {
 		request := event.Write.GetPutCondition()
 		s.conditions[event.Condition] = model.Condition{
 			Name: event.Condition, Expression: request.Expression, RequiredGroups: model.CanonicalizeActions(request.RequiredGroups),
-			ChangedIndex: policyIndex,
+			ChangedIndex: policyIndex, CoercesValues: true,
 		}
 	case kind == pb.Change_DENY_RULE_DELETED:
 		delete(s.denyRules, event.DenyRules[0])

@@ -11,6 +11,7 @@ import (
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/state/entity"
 	"polaris.example/grantd/internal/state/keyspace"
+	"polaris.example/grantd/internal/state/migration"
 )
 
 func newConditionKey(name string) []byte { return []byte(string(keyspace.PrefixCondition) + name) }
@@ -41,10 +42,11 @@ func (l loader) loadConditions() (loaded []*pb.Condition) {
 	return loaded
 }
 
-func toCondition(stored *pb.Condition) model.Condition {
+func toCondition(s *Summary, stored *pb.Condition) model.Condition {
 	return model.Condition{
 		Name: stored.Name, Expression: stored.Expression, RequiredGroups: stored.RequiredGroups,
 		IsDeleted: len(stored.DeletedGroups) > 0, ChangedIndex: stored.ChangedIndex,
+		CoercesValues: s.GetClusterFormat().HasRule(migration.ConditionsCoerceValues),
 	}
 }
 
@@ -57,7 +59,7 @@ func (w ConditionWriter) PutCondition(next *pb.Condition) {
 	next.ChangedIndex = t.Summary.Index
 	w.replaceInSummary(next.Name, next)
 	t.putValue(newConditionKey(next.Name), next)
-	t.index.PutCondition(toCondition(next))
+	t.index.PutCondition(toCondition(t.Summary, next))
 }
 
 // DeleteCondition deletes an existing condition.

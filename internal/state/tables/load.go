@@ -73,7 +73,7 @@ func (l loader) loadGlobalState(target indexWriter) {
 	})
 	l.indexDenyRules(target)
 	for _, stored := range l.Summary.conditions {
-		target.PutCondition(toCondition(stored))
+		target.PutCondition(toCondition(l.Summary, stored))
 	}
 	l.Summary.dataLoss.publishSuspension(target)
 }

@@ -109,3 +109,14 @@ func TestFormat5KeepsItsFieldsBesideALaterFormat(t *testing.T) {
 	write := f.ParseWrite(grantFormat, `group: "*"`)
 	statetest.RequireReason(t, state.CheckFormat(f.Machine.GetSummary(), write), statetest.Succeeded)
 }
+
+func TestStoredConditionChangesWithTheClusterFormat(t *testing.T) {
+	f := statetest.NewFixtureOfFormat(t, migration.Format5)
+	f.RunWrite("admin", `put_condition {name: "blocked" expression: "string(1234567.0) != '1234567'"}`)
+	f.RunWrite("admin", grantFormat, `subject: "alice" condition: "blocked"`)
+	f.ExpectStoredCheck("alice", "docs/a", pb.Reason_ALLOWED)
+	f.RaiseFormat(migration.Format6)
+	raisedIndex := f.Machine.GetSummary().Index
+	f.ExpectStoredCheck("alice", "docs/a", pb.Reason_CONDITION_FAILED)
+	testutil.RequireEqual(t, "ChangedIndex of the denial", f.DecideCheck("alice", "docs/a").ChangedIndex, raisedIndex)
+}
