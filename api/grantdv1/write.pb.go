@@ -849,8 +849,10 @@ type SuspensionRequest struct {
 	Reason      string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
 	// The write covers none of the person's other subjects. The replay of an audit export sets this.
 	OmitsOtherSubjects bool `protobuf:"varint,4,opt,name=omits_other_subjects,json=omitsOtherSubjects,proto3" json:"omits_other_subjects,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// For ReinstateSubject: also end the suspension of a subject that SCIM has deactivated, deleted or renamed. It needs cluster format 6.
+	OverridesOffboarding bool `protobuf:"varint,5,opt,name=overrides_offboarding,json=overridesOffboarding,proto3" json:"overrides_offboarding,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *SuspensionRequest) Reset() {
@@ -907,6 +909,13 @@ func (x *SuspensionRequest) GetReason() string {
 func (x *SuspensionRequest) GetOmitsOtherSubjects() bool {
 	if x != nil {
 		return x.OmitsOtherSubjects
+	}
+	return false
+}
+
+func (x *SuspensionRequest) GetOverridesOffboarding() bool {
+	if x != nil {
+		return x.OverridesOffboarding
 	}
 	return false
 }
@@ -3294,12 +3303,13 @@ const file_grantd_v1_write_proto_rawDesc = "" +
 	"\x06scopes\x18\x05 \x03(\tR\x06scopes\x122\n" +
 	"\amax_ttl\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\x06maxTtl\x12\x1f\n" +
 	"\vname_prefix\x18\a \x01(\tR\n" +
-	"namePrefix\"\x9a\x01\n" +
+	"namePrefix\"\xcf\x01\n" +
 	"\x11SuspensionRequest\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x120\n" +
-	"\x14omits_other_subjects\x18\x04 \x01(\bR\x12omitsOtherSubjects\"\xd4\x01\n" +
+	"\x14omits_other_subjects\x18\x04 \x01(\bR\x12omitsOtherSubjects\x123\n" +
+	"\x15overrides_offboarding\x18\x05 \x01(\bR\x14overridesOffboarding\"\xd4\x01\n" +
 	"\x0eAuditRetention\x122\n" +
 	"\amax_age\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\x06maxAge\x12\x1b\n" +
 	"\tmax_bytes\x18\x02 \x01(\x04R\bmaxBytes\x12C\n" +

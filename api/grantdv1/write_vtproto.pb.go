@@ -723,6 +723,16 @@ func (m *SuspensionRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OverridesOffboarding {
+		i--
+		if m.OverridesOffboarding {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.OmitsOtherSubjects {
 		i--
 		if m.OmitsOtherSubjects {
@@ -3564,6 +3574,9 @@ func (m *SuspensionRequest) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.OmitsOtherSubjects {
+		n += 2
+	}
+	if m.OverridesOffboarding {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -7061,6 +7074,26 @@ func (m *SuspensionRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.OmitsOtherSubjects = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OverridesOffboarding", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OverridesOffboarding = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -32,6 +32,7 @@ func newSuspendSubjectCommand() *cobra.Command {
 	command := newSuspensionCommand(
 		"suspend-subject",
 		"End a subject's grants and requests, and refuse its credentials",
+		&pb.SuspensionRequest{},
 		(*client.Client).SuspendSubject,
 	)
 	addUnknownSubjectFlag(command)
@@ -39,15 +40,20 @@ func newSuspendSubjectCommand() *cobra.Command {
 }
 
 func newReinstateSubjectCommand() *cobra.Command {
-	return newSuspensionCommand("reinstate-subject", "End a suspension; no grant or request returns", (*client.Client).ReinstateSubject)
+	request := &pb.SuspensionRequest{}
+	command := newSuspensionCommand(
+		"reinstate-subject", "End a suspension; no grant or request returns", request, (*client.Client).ReinstateSubject)
+	command.Flags().BoolVar(&request.OverridesOffboarding, "override-offboarding", false,
+		"also end the suspension of a subject that SCIM has deactivated, deleted or renamed")
+	return command
 }
 
 func newSuspensionCommand(
 	name, summary string,
+	request *pb.SuspensionRequest,
 	change func(*client.Client, context.Context, *pb.SuspensionRequest) (*pb.WriteResult, error),
 ) *cobra.Command {
 	command := &cobra.Command{Use: name + " SUBJECT", Short: summary}
-	request := &pb.SuspensionRequest{}
 	command.Flags().StringVar(&request.Subject, "subject", "", "the `subject`")
 	addReasonFlag(command, &request.Reason)
 	bindOperands(command, "subject")

@@ -67,7 +67,7 @@ func (m *Machine) EnforceConstraints(constraints []idempotency.AmbiguousConstrai
 }
 
 // applyTransaction commits a prefix of entries in one batch, and returns the rest.
-// An entry that purges or raises the cluster format starts a transaction, because both scan the store.
+// An entry that purges, migrates or raises the cluster format starts a transaction, because those scan the store.
 func (m *Machine) applyTransaction(entries []Entry, applied *Applied) []Entry {
 	t := m.newTransaction()
 	// Reclamation scans the store, so it runs while nothing is uncommitted.
@@ -83,7 +83,8 @@ func (m *Machine) applyTransaction(entries []Entry, applied *Applied) []Entry {
 		m.applyEntry(t, entries[0], applied)
 		t.FinishEntry()
 		entries = entries[1:]
-		if t.IsFull() || t.Summary.IsPurgeDue() || len(entries) > 0 && entries[0].Data.GetClusterFormat() != 0 {
+		if t.IsFull() || t.Summary.IsPurgeDue() || t.Summary.IsPersonMigrationDue() ||
+			len(entries) > 0 && entries[0].Data.GetClusterFormat() != 0 {
 			break
 		}
 	}

@@ -22,13 +22,15 @@ var dataMigrations = []dataMigration{
 	{migration.Format5, provisioning.MigrateSuspensions},
 	{migration.Format5, provisioning.MigratePeople},
 	{migration.Format6, conditions.MigrateConditions},
+	{migration.Format6, provisioning.StartPersonRepair},
 }
 
-// migrateData runs the migrations of the formats after previous, up to the cluster format.
+// migrateData runs the migrations of the formats after previous, up to the cluster format, and continues one that takes several entries.
 func migrateData(e *execution.Context, previous migration.Format) {
 	for _, m := range dataMigrations {
 		if previous < m.format && m.format <= e.Summary.GetClusterFormat() {
 			m.migrate(e)
 		}
 	}
+	provisioning.AdvancePersonRepair(e)
 }

@@ -32,6 +32,12 @@ type format5Operation interface {
 	FindFormat5Feature() string
 }
 
+// format6Operation is an operation of an earlier format that has fields or values of format 6.
+type format6Operation interface {
+	// FindFormat6Feature names one that the request uses, or returns "".
+	FindFormat6Feature() string
+}
+
 // findUnavailableFeature names a feature of write that the cluster format lacks, and the format
 // that adds it. The name is empty if there is none.
 func findUnavailableFeature(s *tables.Summary, write *pb.Write) (feature string, required migration.Format) {
@@ -43,6 +49,9 @@ func findUnavailableFeature(s *tables.Summary, write *pb.Write) (feature string,
 		return kind.Name, migration.Format(kind.MinFormat)
 	}
 	op := newOperation(write)
+	if op, hasFeatures := op.(format6Operation); hasFeatures && current < migration.Format6 && op.FindFormat6Feature() != "" {
+		return op.FindFormat6Feature(), migration.Format6
+	}
 	if op, hasFeatures := op.(format5Operation); hasFeatures && current < migration.Format5 && op.FindFormat5Feature() != "" {
 		return op.FindFormat5Feature(), migration.Format5
 	}

@@ -121,6 +121,51 @@ func (x *StoredTokenIDs) GetUserIdDigests() [][]byte {
 	return nil
 }
 
+// StoredSubjects is the value of an index. A reader verifies each subject, because a write need not remove an outdated one.
+type StoredSubjects struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Subjects      []string               `protobuf:"bytes,1,rep,name=subjects,proto3" json:"subjects,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoredSubjects) Reset() {
+	*x = StoredSubjects{}
+	mi := &file_grantd_wire_v1_person_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredSubjects) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredSubjects) ProtoMessage() {}
+
+func (x *StoredSubjects) ProtoReflect() protoreflect.Message {
+	mi := &file_grantd_wire_v1_person_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredSubjects.ProtoReflect.Descriptor instead.
+func (*StoredSubjects) Descriptor() ([]byte, []int) {
+	return file_grantd_wire_v1_person_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *StoredSubjects) GetSubjects() []string {
+	if x != nil {
+		return x.Subjects
+	}
+	return nil
+}
+
 // StoredDormancies has the dormant rights of one subject, sorted by the index of their activation.
 type StoredDormancies struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -131,7 +176,7 @@ type StoredDormancies struct {
 
 func (x *StoredDormancies) Reset() {
 	*x = StoredDormancies{}
-	mi := &file_grantd_wire_v1_person_proto_msgTypes[2]
+	mi := &file_grantd_wire_v1_person_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -143,7 +188,7 @@ func (x *StoredDormancies) String() string {
 func (*StoredDormancies) ProtoMessage() {}
 
 func (x *StoredDormancies) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_person_proto_msgTypes[2]
+	mi := &file_grantd_wire_v1_person_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -156,7 +201,7 @@ func (x *StoredDormancies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredDormancies.ProtoReflect.Descriptor instead.
 func (*StoredDormancies) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_person_proto_rawDescGZIP(), []int{2}
+	return file_grantd_wire_v1_person_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *StoredDormancies) GetDormancies() []*StoredDormancy {
@@ -190,7 +235,7 @@ type StoredDormancy struct {
 
 func (x *StoredDormancy) Reset() {
 	*x = StoredDormancy{}
-	mi := &file_grantd_wire_v1_person_proto_msgTypes[3]
+	mi := &file_grantd_wire_v1_person_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -202,7 +247,7 @@ func (x *StoredDormancy) String() string {
 func (*StoredDormancy) ProtoMessage() {}
 
 func (x *StoredDormancy) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_person_proto_msgTypes[3]
+	mi := &file_grantd_wire_v1_person_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -215,7 +260,7 @@ func (x *StoredDormancy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredDormancy.ProtoReflect.Descriptor instead.
 func (*StoredDormancy) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_person_proto_rawDescGZIP(), []int{3}
+	return file_grantd_wire_v1_person_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *StoredDormancy) GetRights() *grantdv1.DormantRights {
@@ -290,7 +335,9 @@ const file_grantd_wire_v1_person_proto_rawDesc = "" +
 	"\tperson_id\x18\x01 \x01(\tR\bpersonId\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\"8\n" +
 	"\x0eStoredTokenIDs\x12&\n" +
-	"\x0fuser_id_digests\x18\x01 \x03(\fR\ruserIdDigests\"R\n" +
+	"\x0fuser_id_digests\x18\x01 \x03(\fR\ruserIdDigests\",\n" +
+	"\x0eStoredSubjects\x12\x1a\n" +
+	"\bsubjects\x18\x01 \x03(\tR\bsubjects\"R\n" +
 	"\x10StoredDormancies\x12>\n" +
 	"\n" +
 	"dormancies\x18\x01 \x03(\v2\x1e.grantd.wire.v1.StoredDormancyR\n" +
@@ -319,19 +366,20 @@ func file_grantd_wire_v1_person_proto_rawDescGZIP() []byte {
 	return file_grantd_wire_v1_person_proto_rawDescData
 }
 
-var file_grantd_wire_v1_person_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_grantd_wire_v1_person_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_grantd_wire_v1_person_proto_goTypes = []any{
 	(*StoredPersonReference)(nil),  // 0: grantd.wire.v1.StoredPersonReference
 	(*StoredTokenIDs)(nil),         // 1: grantd.wire.v1.StoredTokenIDs
-	(*StoredDormancies)(nil),       // 2: grantd.wire.v1.StoredDormancies
-	(*StoredDormancy)(nil),         // 3: grantd.wire.v1.StoredDormancy
-	(*grantdv1.DormantRights)(nil), // 4: grantd.v1.DormantRights
-	(*StoredSubjectHistory)(nil),   // 5: grantd.wire.v1.StoredSubjectHistory
+	(*StoredSubjects)(nil),         // 2: grantd.wire.v1.StoredSubjects
+	(*StoredDormancies)(nil),       // 3: grantd.wire.v1.StoredDormancies
+	(*StoredDormancy)(nil),         // 4: grantd.wire.v1.StoredDormancy
+	(*grantdv1.DormantRights)(nil), // 5: grantd.v1.DormantRights
+	(*StoredSubjectHistory)(nil),   // 6: grantd.wire.v1.StoredSubjectHistory
 }
 var file_grantd_wire_v1_person_proto_depIdxs = []int32{
-	3, // 0: grantd.wire.v1.StoredDormancies.dormancies:type_name -> grantd.wire.v1.StoredDormancy
-	4, // 1: grantd.wire.v1.StoredDormancy.rights:type_name -> grantd.v1.DormantRights
-	5, // 2: grantd.wire.v1.StoredDormancy.previous_history:type_name -> grantd.wire.v1.StoredSubjectHistory
+	4, // 0: grantd.wire.v1.StoredDormancies.dormancies:type_name -> grantd.wire.v1.StoredDormancy
+	5, // 1: grantd.wire.v1.StoredDormancy.rights:type_name -> grantd.v1.DormantRights
+	6, // 2: grantd.wire.v1.StoredDormancy.previous_history:type_name -> grantd.wire.v1.StoredSubjectHistory
 	3, // [3:3] is the sub-list for method output_type
 	3, // [3:3] is the sub-list for method input_type
 	3, // [3:3] is the sub-list for extension type_name
@@ -351,7 +399,7 @@ func file_grantd_wire_v1_person_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_grantd_wire_v1_person_proto_rawDesc), len(file_grantd_wire_v1_person_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

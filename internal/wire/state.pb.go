@@ -57,9 +57,13 @@ type StoredProgress struct {
 	QuotaPeak    *StoredQuotaPeak      `protobuf:"bytes,41,opt,name=quota_peak,json=quotaPeak,proto3" json:"quota_peak,omitempty"`
 	Purge        *StoredPurge          `protobuf:"bytes,42,opt,name=purge,proto3" json:"purge,omitempty"`
 	// That of the last entry with data.
-	Capacity      Capacity `protobuf:"varint,43,opt,name=capacity,proto3,enum=grantd.wire.v1.Capacity" json:"capacity,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Capacity Capacity `protobuf:"varint,43,opt,name=capacity,proto3,enum=grantd.wire.v1.Capacity" json:"capacity,omitempty"`
+	// The index of the entry that raised the format of an existing cluster to 6 or beyond.
+	Format6Index uint64 `protobuf:"varint,53,opt,name=format6_index,json=format6Index,proto3" json:"format6_index,omitempty"`
+	// The key of the store at which the migration of people to format 6 continues. It is empty if none is in progress.
+	PersonMigrationKey []byte `protobuf:"bytes,54,opt,name=person_migration_key,json=personMigrationKey,proto3" json:"person_migration_key,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *StoredProgress) Reset() {
@@ -237,6 +241,20 @@ func (x *StoredProgress) GetCapacity() Capacity {
 		return x.Capacity
 	}
 	return Capacity_CAPACITY_UNSPECIFIED
+}
+
+func (x *StoredProgress) GetFormat6Index() uint64 {
+	if x != nil {
+		return x.Format6Index
+	}
+	return 0
+}
+
+func (x *StoredProgress) GetPersonMigrationKey() []byte {
+	if x != nil {
+		return x.PersonMigrationKey
+	}
+	return nil
 }
 
 // StoredAuditChain is the position and the bounds of the audit log.
@@ -3094,7 +3112,9 @@ type StoredSpellings_Spelling struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Subject string                 `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`
 	// The last bucket with one of those.
-	Bucket        uint64 `protobuf:"varint,2,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	Bucket uint64 `protobuf:"varint,2,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	// From format 6, the issuer of the first of those.
+	Issuer        string `protobuf:"bytes,3,opt,name=issuer,proto3" json:"issuer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3141,6 +3161,13 @@ func (x *StoredSpellings_Spelling) GetBucket() uint64 {
 		return x.Bucket
 	}
 	return 0
+}
+
+func (x *StoredSpellings_Spelling) GetIssuer() string {
+	if x != nil {
+		return x.Issuer
+	}
+	return ""
 }
 
 type StoredDependencies_Dependency struct {
@@ -3357,7 +3384,7 @@ var File_grantd_wire_v1_state_proto protoreflect.FileDescriptor
 
 const file_grantd_wire_v1_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1agrantd/wire/v1/state.proto\x12\x0egrantd.wire.v1\x1a\x15grantd/v1/audit.proto\x1a\x17grantd/v1/cluster.proto\x1a\x19grantd/v1/elevation.proto\x1a\x15grantd/v1/model.proto\x1a\x15grantd/v1/quota.proto\x1a\x15grantd/v1/write.proto\x1a\x18grantd/wire/v1/log.proto\"\xcd\a\n" +
+	"\x1agrantd/wire/v1/state.proto\x12\x0egrantd.wire.v1\x1a\x15grantd/v1/audit.proto\x1a\x17grantd/v1/cluster.proto\x1a\x19grantd/v1/elevation.proto\x1a\x15grantd/v1/model.proto\x1a\x15grantd/v1/quota.proto\x1a\x15grantd/v1/write.proto\x1a\x18grantd/wire/v1/log.proto\"\xa4\b\n" +
 	"\x0eStoredProgress\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -3383,7 +3410,9 @@ const file_grantd_wire_v1_state_proto_rawDesc = "" +
 	"\n" +
 	"quota_peak\x18) \x01(\v2\x1f.grantd.wire.v1.StoredQuotaPeakR\tquotaPeak\x121\n" +
 	"\x05purge\x18* \x01(\v2\x1b.grantd.wire.v1.StoredPurgeR\x05purge\x124\n" +
-	"\bcapacity\x18+ \x01(\x0e2\x18.grantd.wire.v1.CapacityR\bcapacity\"\x9c\x05\n" +
+	"\bcapacity\x18+ \x01(\x0e2\x18.grantd.wire.v1.CapacityR\bcapacity\x12#\n" +
+	"\rformat6_index\x185 \x01(\x04R\fformat6Index\x120\n" +
+	"\x14person_migration_key\x186 \x01(\fR\x12personMigrationKey\"\x9c\x05\n" +
 	"\x10StoredAuditChain\x12#\n" +
 	"\rlast_sequence\x18\x01 \x01(\x04R\flastSequence\x12\x1b\n" +
 	"\tlast_hash\x18\x02 \x01(\fR\blastHash\x12,\n" +
@@ -3463,12 +3492,13 @@ const file_grantd_wire_v1_state_proto_rawDesc = "" +
 	"\vprovisioner\x18\x02 \x01(\tR\vprovisioner\x12(\n" +
 	"\x10began_in_format4\x18\x03 \x01(\bR\x0ebeganInFormat4\x12!\n" +
 	"\fignores_case\x18\x04 \x01(\bR\vignoresCase\x12&\n" +
-	"\x0fuser_id_digests\x18\x05 \x03(\fR\ruserIdDigests\"\x97\x01\n" +
+	"\x0fuser_id_digests\x18\x05 \x03(\fR\ruserIdDigests\"\xaf\x01\n" +
 	"\x0fStoredSpellings\x12F\n" +
-	"\tspellings\x18\x01 \x03(\v2(.grantd.wire.v1.StoredSpellings.SpellingR\tspellings\x1a<\n" +
+	"\tspellings\x18\x01 \x03(\v2(.grantd.wire.v1.StoredSpellings.SpellingR\tspellings\x1aT\n" +
 	"\bSpelling\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x16\n" +
-	"\x06bucket\x18\x02 \x01(\x04R\x06bucket\"\xe6\x01\n" +
+	"\x06bucket\x18\x02 \x01(\x04R\x06bucket\x12\x16\n" +
+	"\x06issuer\x18\x03 \x01(\tR\x06issuer\"\xe6\x01\n" +
 	"\x12StoredDependencies\x12Q\n" +
 	"\fdependencies\x18\x01 \x03(\v2-.grantd.wire.v1.StoredDependencies.DependencyR\fdependencies\x1a}\n" +
 	"\n" +

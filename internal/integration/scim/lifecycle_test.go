@@ -107,7 +107,7 @@ func TestReusedNameInheritsNothing(t *testing.T) {
 		"rename and reinstatement": func(f *fixture) {
 			f.raiseFormat()
 			f.patchResource(f.alice, renameFormat, "alice2")
-			f.runWrite("admin", `reinstate_subject {subject: "user:alice"}`)
+			f.runWrite("admin", `reinstate_subject {subject: "user:alice" overrides_offboarding: true}`)
 			f.runWrite("admin", `add_member {group: "sre" subject: "user:alice" ttl {seconds: 9}}`)
 		},
 		"deletion": func(f *fixture) {

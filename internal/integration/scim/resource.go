@@ -30,6 +30,11 @@ func newEntry(kind pb.DirectoryEntry_Kind) *pb.DirectoryEntry {
 }
 
 func (c collection) createResource(request *http.Request) (response, error) {
+	// This precedes the body, whose transfer can be slow.
+	arrival, err := c.api.getArrivalRange(request.Context())
+	if err != nil {
+		return response{}, err
+	}
 	body, err := readBody(request)
 	if err != nil {
 		return response{}, err
@@ -38,9 +43,7 @@ func (c collection) createResource(request *http.Request) (response, error) {
 	if u.failure != nil {
 		return response{}, u.failure
 	}
-	if u.arrival, err = c.api.getArrivalRange(request.Context()); err != nil {
-		return response{}, err
-	}
+	u.arrival = arrival
 	entry, err := c.store.createEntry(request.Context(), u)
 	if err != nil {
 		return response{}, err

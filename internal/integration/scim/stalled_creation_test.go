@@ -1,8 +1,14 @@
 package scim
 
 import (
+	"io"
 	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync"
 	"testing"
+
+	"polaris.example/grantd/internal/base/testutil"
 )
 
 func TestStalledCreationUndoesNoDeletion(t *testing.T) {
@@ -16,4 +22,26 @@ func TestStalledCreationUndoesNoDeletion(t *testing.T) {
 	f.expectAuthentication("Lee", false)
 	f.createResource("Users", user)
 	f.expectAuthentication("Lee", true)
+}
+
+// delayedBody runs beforeRead when the handler first reads the body.
+type delayedBody struct {
+	io.Reader
+	beforeRead func()
+}
+
+func (b delayedBody) Read(buffer []byte) (int, error) {
+	b.beforeRead()
+	return b.Reader.Read(buffer)
+}
+
+func TestCreationWithADelayedBodyUndoesNoDeletion(t *testing.T) {
+	const user = `{"userName": "Lee"}`
+	f := newFixture(t)
+	body := delayedBody{strings.NewReader(user), sync.OnceFunc(func() { f.deleteResource("Users/" + f.createResource("Users", user)) })}
+	request, recorder := httptest.NewRequestWithContext(f.Context(), http.MethodPost, Path+"Users", body), httptest.NewRecorder()
+	request.Header.Set("Authorization", "Bearer "+testToken)
+	f.handler.ServeHTTP(recorder, request)
+	testutil.RequireEqual(t, "status", recorder.Code, http.StatusConflict)
+	f.expectAuthentication("Lee", false)
 }

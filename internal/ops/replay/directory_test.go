@@ -86,6 +86,8 @@ func TestReplayRepeatsAReuseDuringAnAdminsSuspension(t *testing.T) {
 	}
 }
 
+const overrideFormat = `reinstate_subject {subject: %q overrides_offboarding: true}`
+
 func TestSecondReplayDoesNotSuspendAReinstatedSubject(t *testing.T) {
 	const deletion = `deprovision {kind: USER entry_id: "u"}`
 	for name, test := range map[string]struct {
@@ -104,7 +106,7 @@ func TestSecondReplayDoesNotSuspendAReinstatedSubject(t *testing.T) {
 			}
 			acceptDataLoss(own)
 			testutil.RequireNoError(t, replayHistory(lost, own))
-			own.ExpectWriteBy(statetest.RecoveryCaller, own.NewReinstatement("dana"), statetest.Succeeded)
+			own.ExpectWriteBy(statetest.RecoveryCaller, own.ParseWrite(overrideFormat, "dana"), statetest.Succeeded)
 			own.ExpectWriteBy(statetest.RecoveryCaller, own.NewGrant("dana", time.Hour), statetest.Succeeded)
 			testutil.RequireNoError(t, replayHistory(lost, own))
 			own.AcceptGrantsAsRecovery()
@@ -316,7 +318,7 @@ func TestReplayRefusesEverySpellingOfARenamedUserThatAnEarlierRunDeleted(t *test
 	testutil.RequireNoError(t, replayHistory(lost, own))
 	testutil.RequireEqual(t, "erin is refused", own.Machine.GetSummary().Access.IsSuspendedInAnyCase("erin"), true)
 
-	own.ExpectWriteBy(statetest.RecoveryCaller, own.NewReinstatement("Erin"), statetest.Succeeded)
+	own.ExpectWriteBy(statetest.RecoveryCaller, own.ParseWrite(overrideFormat, "Erin"), statetest.Succeeded)
 	testutil.RequireNoError(t, replayHistory(lost, own))
 	testutil.RequireEqual(t, "Erin is suspended after its reinstatement", own.Machine.GetSummary().Access.IsSuspended("Erin"), false)
 }

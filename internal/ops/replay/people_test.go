@@ -40,7 +40,7 @@ func TestReplayRepeatsTheConfirmationOfANewHire(t *testing.T) {
 	lost.RunWrite("admin", linkFormat, "dana", "hire")
 	lost.RunWrite("admin", `confirm_person {subject: "leaver" identity: NEW_HIRE}`)
 	recoverHistory(lost, own)
-	own.RunWrite("admin", `reinstate_subject {subject: "dana"}`)
+	own.RunWrite("admin", `reinstate_subject {subject: "dana" overrides_offboarding: true}`)
 	own.ExpectRefusal("dana", apierror.Unauthenticated, `revoke_subject {subject: "dana"}`)
 	testutil.RequireEqual(t, "role count", len(own.Machine.GetSummary().Access.ListBindings("dana")), 0)
 	expectSamePerson(own, "dana", "leaver", false)

@@ -80,7 +80,8 @@ func TestReplayOfALongerExportRefusesEverySpellingOfASuspendedUsersFormerName(t 
 
 func TestReplayLetsARestoredSuspensionOrThatOfAnotherSpellingFollowALostUser(t *testing.T) {
 	const suspension, variantSuspension = `suspend_subject {subject: "dana"}`, `suspend_subject {subject: "Dana"}`
-	const reinstatement, deletion = `reinstate_subject {subject: "dana"}`, `deprovision {kind: USER entry_id: "u"}`
+	const reinstatement = `reinstate_subject {subject: "dana" overrides_offboarding: true}`
+	const deletion = `deprovision {kind: USER entry_id: "u"}`
 	creation := formatUserWrite("u", "w", true, 0)
 	for name, test := range map[string]struct {
 		sharedWrites, lostWrites []string

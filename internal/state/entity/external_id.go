@@ -41,3 +41,15 @@ func IdentifiesOnePerson(externalID, subject, otherSubject string) bool {
 	_, otherDomain := splitAddress(otherSubject)
 	return domain == otherDomain && !isNickname(externalID, subject) && !isNickname(externalID, otherSubject)
 }
+
+// GetExternalIDKey returns a key that two users share exactly if IdentifiesOnePerson is true for them. It is empty for a nickname.
+func GetExternalIDKey(externalID, subject string) string {
+	switch _, domain := splitAddress(subject); {
+	case IsGeneratedID(externalID, subject):
+		return externalID
+	case isNickname(externalID, subject):
+		return ""
+	default:
+		return externalID + "\x00" + domain
+	}
+}

@@ -19,6 +19,9 @@ const maxOffboardingIDCount = 64
 // maxPersonSuspensionIDCount is the same for all subjects of one person.
 const maxPersonSuspensionIDCount = maxOffboardingIDCount * tables.MaxPersonSubjectCount
 
+// maxWholePersonIDCount is the same with the limits of the rule EverySpellingIsRecorded.
+const maxWholePersonIDCount = 8192
+
 // DescribeFailedOutcome marks the error of a recorded outcome. Only those have a request hash.
 func DescribeFailedOutcome(outcome *wire.StoredOutcome) *pb.Error {
 	failure := apierror.FromProto(outcome.Error)
@@ -41,7 +44,9 @@ func FindOutcome(e *execution.Context, requestHash []byte) *wire.StoredOutcome {
 
 // AdmitOperation decides whether an operation without a recorded outcome may run in this entry.
 func AdmitOperation(e *execution.Context, class pb.WriteDeclaration_Class) *apierror.Error {
+	suspendsPerson := e.Write.GetSuspendSubject() != nil || e.Write.GetDeprovision() != nil || e.Write.GetLinkSubject() != nil
 	if e.GetPosition() > model.MaxPosition ||
+		e.HasRule(migration.EverySpellingIsRecorded) && suspendsPerson && e.GetPosition()+maxWholePersonIDCount > model.MaxPosition ||
 		e.HasRule(migration.WritesReserveBundlePositions) && e.GetPosition()+entity.MaxBundleSize > model.MaxPosition ||
 		e.HasRule(migration.WritesReserveOffboardingPositions) && e.GetPosition()+maxOffboardingIDCount > model.MaxPosition ||
 		e.HasRule(migration.PeopleHaveIDs) && e.GetPosition()+maxPersonSuspensionIDCount > model.MaxPosition {

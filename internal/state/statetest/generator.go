@@ -169,6 +169,9 @@ func (g *EntryGenerator) drawAtomicWrite() (caller *wire.Caller, atomic *pb.Writ
 		if extended := NewAtomicSample(append(steps, step)...); extended != nil {
 			caller, atomic, steps = cmp.Or(caller, stepCaller), extended, append(steps, step)
 		}
+		if len(steps) == 1 && steps[0].GetDelegate() != nil {
+			break // The holder of the parent has no role, so a further step would be refused.
+		}
 	}
 	if g.fixture.Random.IntN(4) == 0 {
 		atomic.GetAtomicWrite().Preconditions = []*pb.Precondition{{GrantId: g.getValue("grant")}}

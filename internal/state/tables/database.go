@@ -20,7 +20,8 @@ type Database struct {
 	// loadedIndex is the log index at which index was loaded.
 	loadedIndex uint64
 	// candidateSpellings is the cache of listCandidateSpellings.
-	candidateSpellings map[string][]string
+	candidateSpellings    map[string][]string
+	candidateUpgradeIndex uint64
 }
 
 // OpenDatabase takes the check index of the state in store. archive has the audit records that have left the state.

@@ -21,6 +21,10 @@ func (w ClusterWriter) RaiseClusterFormat(format uint32) {
 		t.Summary.Membership.GetIndex() != 0 {
 		t.Summary.format4Index = t.Summary.Index
 	}
+	if t.Summary.GetClusterFormat() < migration.Format6 && migration.Format(format) >= migration.Format6 &&
+		t.Summary.Membership.GetIndex() != 0 {
+		t.Summary.format6Index = t.Summary.Index
+	}
 	t.Summary.clusterFormat = max(t.Summary.clusterFormat, format)
 	w.bindRecoverySubject()
 }

@@ -8,6 +8,7 @@ import (
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/state/access"
 	"polaris.example/grantd/internal/state/entity"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -16,7 +17,9 @@ import (
 //
 //	D o person_id    pb.Person, without dormant_rights
 //	D n name_key     wire.StoredPersonReference
-//	D i external_id  wire.StoredPersonReference
+//	D i external_id  wire.StoredPersonReference: from format 6, under entity.GetExternalIDKey
+//	D c digest       wire.StoredSubjects: from format 6, those with that token ID or external ID
+//	D l lowercase    wire.StoredSubjects: from format 6, the linked subjects whose name key is exact
 //	D t name_key     wire.StoredTokenIDs
 //	D d name_key     wire.StoredDormancies
 //	D u person_id    empty: the person has an unconfirmed activation
@@ -31,6 +34,8 @@ const (
 	infixUnconfirmedPerson  = 'u'
 	infixSuspendedPerson    = 'k'
 	infixUndecidedPerson    = 'q'
+	infixSubjectsOfDigest   = 'c'
+	infixLinkedSpellings    = 'l'
 )
 
 // MaxPersonSubjectCount bounds the subjects of one person, and so the writes that derive from its suspension.
@@ -121,6 +126,8 @@ func (t PersonTable) FindPerson(subject string) *pb.Person {
 	renamed := t.view.GetUserTable().GetEntry(pb.DirectoryEntry_ENTRY_ID, history.FormerEntryId)
 	if renamed.Revision != 0 && t.view.GetEntryHistory(renamed).UserGeneration == history.FormerUserGeneration {
 		person = t.FindPerson(renamed.Target)
+	} else if t.view.HasRule(migration.PeopleAreFoundByEveryKey) {
+		person = t.FindPersonByExternalID(&pb.DirectoryEntry{ExternalId: history.FormerExternalId, Target: subject})
 	}
 	person.DirectorySubjects = slices.Insert(person.DirectorySubjects, 0, subject)
 	return person
@@ -137,12 +144,27 @@ func (t PersonTable) ListUsers(person *pb.Person) (users []*pb.DirectoryEntry) {
 }
 
 func (t PersonTable) findPersonID(user *pb.DirectoryEntry) string {
-	var reference wire.StoredPersonReference
-	if !t.view.getValue(newProvisioningKey(infixPersonOfExternalID, user.ExternalId), &reference) ||
-		!entity.IdentifiesOnePerson(user.ExternalId, user.Target, reference.Subject) {
-		return ""
+	for _, name := range t.view.listExternalIDKeys(user.ExternalId, user.Target) {
+		var reference wire.StoredPersonReference
+		if t.view.getValue(newProvisioningKey(infixPersonOfExternalID, name), &reference) &&
+			entity.IdentifiesOnePerson(user.ExternalId, user.Target, reference.Subject) {
+			return reference.PersonId
+		}
 	}
-	return reference.PersonId
+	return ""
+}
+
+// listExternalIDKeys returns the names under which a reference to the user with externalID and subject can be stored.
+// A write uses the first. The result is empty if no reference is needed.
+func (v *View) listExternalIDKeys(externalID, subject string) []string {
+	key := externalID
+	if v.HasRule(migration.PeopleAreFoundByEveryKey) {
+		key = entity.GetExternalIDKey(externalID, subject)
+	}
+	if key == "" {
+		return nil
+	}
+	return slices.Compact([]string{key, externalID})
 }
 
 // FindPersonByExternalID returns the person that the external ID of user identifies. The result has no ID if there is none.
@@ -218,6 +240,7 @@ func (w PersonWriter) PutPerson(person *pb.Person) {
 		w.transaction.putValue(key, person)
 	}
 	w.IndexUnconfirmedPerson(person)
+	w.indexPerson(person)
 }
 
 // MarkUndecided makes IsUndecided true for person, which has an ID.
@@ -234,11 +257,14 @@ func (w PersonWriter) RetainSuspension(person *pb.Person) {
 
 // PutExternalID lets FindPersonByExternalID find the person with personID by the external ID of user. An empty personID undoes that.
 func (w PersonWriter) PutExternalID(user *pb.DirectoryEntry, personID string) {
-	switch key := newProvisioningKey(infixPersonOfExternalID, user.ExternalId); {
-	case user.ExternalId == "":
-	case personID == "":
-		w.transaction.deleteValue(key)
-	default:
-		w.transaction.putValue(key, &wire.StoredPersonReference{PersonId: personID, Subject: user.Target})
+	reference := &wire.StoredPersonReference{PersonId: personID, Subject: user.Target}
+	for index, name := range w.view.listExternalIDKeys(user.ExternalId, user.Target) {
+		key, stored := newProvisioningKey(infixPersonOfExternalID, name), &wire.StoredPersonReference{}
+		switch {
+		case index == 0 && personID != "":
+			w.transaction.putValue(key, reference)
+		case index == 0, w.view.getValue(key, stored) && entity.IdentifiesOnePerson(user.ExternalId, user.Target, stored.Subject):
+			w.transaction.deleteValue(key)
+		}
 	}
 }

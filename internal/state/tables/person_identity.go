@@ -28,17 +28,44 @@ func (t PersonTable) GetIdentity(subject string, tokenDigests ...[]byte) Identit
 	if !t.view.HasRule(migration.PeopleHaveIDs) {
 		return Identity{}
 	}
-	var stored wire.StoredTokenIDs
-	t.findByNameKey(infixTokenIDs, subject, &stored)
 	person := t.FindPerson(subject)
-	identity := Identity{
-		personID: person.PersonId, subjects: ListPersonSubjects(person), tokenDigests: append(stored.UserIdDigests, tokenDigests...),
-	}
-	if id := t.findExternalID(person, subject); entity.IsGeneratedID(id, subject) &&
-		(len(id) >= minNumericUserIDLength || strings.Trim(id, "0123456789") != "") {
-		identity.externalIDDigests = [][]byte{model.HashUserID(id)}
+	identity := t.getSubjectIdentity(person, subject)
+	identity.tokenDigests = append(identity.tokenDigests, tokenDigests...)
+	if t.view.HasRule(migration.PeopleAreFoundByEveryKey) {
+		_, identity = t.followUserIDs(person, identity, t.FindPerson)
 	}
 	return identity
+}
+
+// getSubjectIdentity has only the digests of subject, which is one of person.
+func (t PersonTable) getSubjectIdentity(person *pb.Person, subject string) Identity {
+	return Identity{
+		personID: person.PersonId, subjects: ListPersonSubjects(person), tokenDigests: t.getTokenDigests(subject),
+		externalIDDigests: hashExternalID(t.findExternalID(person, subject), subject),
+	}
+}
+
+// ListSubjectDigests returns the digests that identify subject itself, without those of the other subjects of its person.
+func (t PersonTable) ListSubjectDigests(subject string) [][]byte {
+	if !t.view.HasRule(migration.PeopleHaveIDs) {
+		return nil
+	}
+	return t.getSubjectIdentity(t.FindPerson(subject), subject).ListUserIDDigests()
+}
+
+func (t PersonTable) getTokenDigests(subject string) [][]byte {
+	var stored wire.StoredTokenIDs
+	t.findByNameKey(infixTokenIDs, subject, &stored)
+	return stored.UserIdDigests
+}
+
+// hashExternalID returns the digest of externalID, or none unless that is immutable.
+func hashExternalID(externalID, subject string) [][]byte {
+	if entity.IsGeneratedID(externalID, subject) &&
+		(len(externalID) >= minNumericUserIDLength || strings.Trim(externalID, "0123456789") != "") {
+		return [][]byte{model.HashUserID(externalID)}
+	}
+	return nil
 }
 
 func (t PersonTable) findExternalID(person *pb.Person, subject string) string {
@@ -76,6 +103,7 @@ func (w PersonWriter) RecordTokenIDs(caller *wire.Caller) {
 	if len(caller.GetUserIdDigests()) > 0 && w.view.HasRule(migration.PeopleHaveIDs) {
 		key := newProvisioningKey(infixTokenIDs, w.GetNameKey(caller.Subject))
 		w.transaction.putValue(key, &wire.StoredTokenIDs{UserIdDigests: caller.UserIdDigests})
+		w.indexDigests(caller.Subject, caller.UserIdDigests)
 	}
 }
 

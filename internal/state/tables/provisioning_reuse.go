@@ -85,8 +85,8 @@ func (v *View) findExternalID(subject string) string {
 
 // RecordSuspendedUser lets an admin's suspension of subject, if there is one, follow the person with externalID.
 func (w DirectoryWriter) RecordSuspendedUser(externalID, subject string) {
-	if externalID != "" && w.transaction.IsSuspendedByAdmin(subject, "") {
-		w.transaction.putValue(newProvisioningKey(infixSuspendedUser, externalID), &wire.StoredSuspendedUser{Subject: subject})
+	if names := w.transaction.listExternalIDKeys(externalID, subject); len(names) > 0 && w.transaction.IsSuspendedByAdmin(subject, "") {
+		w.transaction.putValue(newProvisioningKey(infixSuspendedUser, names[0]), &wire.StoredSuspendedUser{Subject: subject})
 	}
 }
 
@@ -95,15 +95,25 @@ func (w DirectoryWriter) deleteSuspendedUser(subject string) {
 	if !t.HasRule(migration.SuspensionsFollowPerson) {
 		return
 	}
-	if externalID := t.findExternalID(subject); t.GetSuspendedUserSubject(externalID) == subject {
-		t.deleteValue(newProvisioningKey(infixSuspendedUser, externalID))
+	externalID := t.findExternalID(subject)
+	for _, name := range append(t.listExternalIDKeys(externalID, subject), externalID) {
+		if t.getSuspendedUserSubject(name) == subject {
+			t.deleteValue(newProvisioningKey(infixSuspendedUser, name))
+		}
 	}
 }
 
-// GetSuspendedUserSubject returns the subject under which an admin has suspended a user with externalID, or "".
-func (v *View) GetSuspendedUserSubject(externalID string) string {
+// ListSuspendedUserSubjects returns subjects under which an admin has suspended a user with the external ID of user.
+func (v *View) ListSuspendedUserSubjects(user *pb.DirectoryEntry) (subjects []string) {
+	for _, name := range v.listExternalIDKeys(user.ExternalId, user.Target) {
+		subjects = append(subjects, v.getSuspendedUserSubject(name))
+	}
+	return subjects
+}
+
+func (v *View) getSuspendedUserSubject(name string) string {
 	var deleted wire.StoredSuspendedUser
-	v.getValue(newProvisioningKey(infixSuspendedUser, externalID), &deleted)
+	v.getValue(newProvisioningKey(infixSuspendedUser, name), &deleted)
 	return deleted.Subject
 }
 

@@ -143,7 +143,7 @@ func (w RequestWriter) PutRequest(q entity.Request) {
 func (w RequestWriter) AddToListing(q entity.Request, l keyspace.Listing) {
 	w.transaction.putKey(newListingKey(q.GetBucket(), l, q.ID))
 	if l == keyspace.PendingListing {
-		w.transaction.Spellings.recordSpelling(q.Requester, q.GetBucket(), maxSpellingCount)
+		w.transaction.Spellings.recordSpelling(q.Requester, q.Requester, q.GetBucket(), maxSpellingCount)
 	}
 }
 

@@ -22,6 +22,12 @@ func (v *View) GetReinstatementCount(subject string) uint64 {
 	return v.getStoredReinstatements(subject) + v.getStoredReinstatements(access.GetAnyCaseKey(subject))
 }
 
+// MayBeReinstatedByAdmin reports whether more suspensions of user have ended than its last activation by SCIM explains.
+func (v *View) MayBeReinstatedByAdmin(user *pb.DirectoryEntry) bool {
+	count := v.getStoredReinstatements(user.Target)
+	return count > 1 || count == 1 && v.GetEntryHistory(user).ReactivatedUnixNanos == 0
+}
+
 func (v *View) getStoredReinstatements(subject string) uint64 {
 	var stored wire.StoredReinstatements
 	v.getValue(newReinstatementsKey(subject), &stored)

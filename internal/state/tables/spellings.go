@@ -3,7 +3,9 @@ package tables
 import (
 	"slices"
 
+	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/state/access"
 	"polaris.example/grantd/internal/state/entity"
 	"polaris.example/grantd/internal/state/keyspace"
@@ -18,6 +20,74 @@ const (
 	maxDelegatedSpellingCount = 4
 	maxPolicySpellingCount    = 8
 )
+
+// With the rule EverySpellingIsRecorded these limits apply instead, and refuse the write. One issuer can add maxSpellingCount spellings,
+// so that it cannot use up those of the others.
+const (
+	maxTotalSpellingCount          = 128
+	maxTotalDelegatedSpellingCount = 64
+	maxRoleSpellingCount           = 64
+)
+
+// CheckSpelling refuses a grant, membership or request of issuer for a further letter case of subject beyond a limit.
+// The lowercase spelling and that of a SCIM user are never refused.
+func (w SpellingWriter) CheckSpelling(subject, issuer string, isDelegation bool) *apierror.Error {
+	t, lowercase := w.transaction, model.LowercaseASCII(subject)
+	if lowercase == subject || !t.HasRule(migration.EverySpellingIsRecorded) {
+		return nil
+	}
+	spellings, issuedCount := t.getSpellings(keyspace.NewListing(keyspace.ListingOfSpellings, lowercase)).Spellings, 0
+	for _, spelling := range spellings {
+		if spelling.Subject == subject {
+			return nil
+		}
+		if spelling.Issuer == issuer {
+			issuedCount++
+		}
+	}
+	maxCount := maxTotalSpellingCount
+	if isDelegation {
+		maxCount = maxTotalDelegatedSpellingCount
+	}
+	if issuedCount < maxSpellingCount && len(spellings) < maxCount ||
+		t.GetUserTable().GetEntry(pb.DirectoryEntry_TARGET, subject).Revision != 0 {
+		return nil
+	}
+	return apierror.NewForField(apierror.LimitExceeded, "subject",
+		"%s differs only in letter case from %d subjects with access, %d of them from this caller; the limits are %d and %d",
+		model.Quote(subject), len(spellings), issuedCount, maxCount, maxSpellingCount)
+}
+
+// CheckRoleSpelling refuses the first role of subject if too many of its other letter cases have one.
+func (w SpellingWriter) CheckRoleSpelling(subject string) *apierror.Error {
+	lowercase := model.LowercaseASCII(subject)
+	if lowercase == subject || !w.transaction.HasRule(migration.EverySpellingIsRecorded) {
+		return nil
+	}
+	if holders := w.listRoleSpellings(lowercase); len(holders) >= maxRoleSpellingCount && !slices.Contains(holders, subject) {
+		return apierror.NewForField(apierror.LimitExceeded, "subject",
+			"%s differs only in letter case from %d subjects with a role, which is the limit", model.Quote(subject), len(holders))
+	}
+	return nil
+}
+
+func (w SpellingWriter) listRoleSpellings(lowercase string) []string {
+	policy := w.transaction.Summary.Access
+	return slices.DeleteFunc(slices.Clone(policy.ListKnownSpellings(lowercase)), func(subject string) bool {
+		return len(policy.ListBindings(subject)) == 0
+	})
+}
+
+// listPolicySpellings returns the spellings of lowercase with a role or a suspension.
+func (w SpellingWriter) listPolicySpellings(lowercase string) []string {
+	known := w.transaction.Summary.Access.ListKnownSpellings(lowercase)
+	if !w.transaction.HasRule(migration.EverySpellingIsRecorded) {
+		return known[:min(len(known), maxPolicySpellingCount)]
+	}
+	// Suspended spellings hold nothing, and must not displace one with a role. Only roles from before Format6 can exceed their limit.
+	holders := w.listRoleSpellings(lowercase)
+	return slices.Concat(holders[:min(len(holders), maxRoleSpellingCount)], known[:min(len(known), maxRoleSpellingCount)])
+}
 
 func newSpellingsKey(l keyspace.Listing) []byte {
 	return append([]byte{keyspace.PrefixSpellings}, l[1:]...)
@@ -36,7 +106,7 @@ func (v *View) getSpellings(l keyspace.Listing) *wire.StoredSpellings {
 type SpellingWriter struct{ transaction *Transaction }
 
 // recordSpelling lets ListCaseVariants find subject for as long as the bucket b is retained.
-func (w SpellingWriter) recordSpelling(subject string, b keyspace.Bucket, maxCount int) {
+func (w SpellingWriter) recordSpelling(subject, issuer string, b keyspace.Bucket, maxCount int) {
 	t := w.transaction
 	lowercase := model.LowercaseASCII(subject)
 	if _, isGroup := model.ParseGroupKey(subject); isGroup || lowercase == subject || !t.HasRule(migration.OffboardingIgnoresCase) {
@@ -46,6 +116,8 @@ func (w SpellingWriter) recordSpelling(subject string, b keyspace.Bucket, maxCou
 	stored := t.getSpellings(l)
 	index := slices.IndexFunc(stored.Spellings, func(spelling *wire.StoredSpellings_Spelling) bool { return spelling.Subject == subject })
 	switch {
+	case index < 0 && t.HasRule(migration.EverySpellingIsRecorded):
+		stored.Spellings = append(stored.Spellings, &wire.StoredSpellings_Spelling{Subject: subject, Bucket: uint64(b), Issuer: issuer})
 	case index < 0 && len(stored.Spellings) < maxCount:
 		stored.Spellings = append(stored.Spellings, &wire.StoredSpellings_Spelling{Subject: subject, Bucket: uint64(b)})
 	case index >= 0 && stored.Spellings[index].Bucket < uint64(b):
@@ -59,9 +131,9 @@ func (w SpellingWriter) recordSpelling(subject string, b keyspace.Bucket, maxCou
 
 func (w SpellingWriter) recordGranteeSpelling(g entity.Grant, b keyspace.Bucket) {
 	if isDelegation := len(g.ParentKey) > 0 && len(g.RequestKey) == 0; isDelegation {
-		w.recordSpelling(g.Subject, b, maxDelegatedSpellingCount)
+		w.recordSpelling(g.Subject, g.Issuer, b, maxDelegatedSpellingCount)
 	} else {
-		w.recordSpelling(g.Subject, b, maxSpellingCount)
+		w.recordSpelling(g.Subject, g.Issuer, b, maxSpellingCount)
 	}
 }
 
@@ -74,8 +146,7 @@ func (s sweeper) deleteEndedSpellings(l keyspace.Listing) {
 // ListCaseVariants returns, in order, the other subjects with the same lowercase form that can have a grant, request, role or suspension.
 func (w SpellingWriter) ListCaseVariants(subject string) []string {
 	lowercase := model.LowercaseASCII(subject)
-	known := w.transaction.Summary.Access.ListKnownSpellings(lowercase)
-	variants := append([]string{lowercase}, known[:min(len(known), maxPolicySpellingCount)]...)
+	variants := append([]string{lowercase}, w.listPolicySpellings(lowercase)...)
 	for _, spelling := range w.transaction.getSpellings(keyspace.NewListing(keyspace.ListingOfSpellings, lowercase)).Spellings {
 		variants = append(variants, spelling.Subject)
 	}
@@ -85,18 +156,23 @@ func (w SpellingWriter) ListCaseVariants(subject string) []string {
 	})
 }
 
-// listEarlierSpellings returns the other spellings of subject, except known, that hold a live grant or membership from before Format4.
+// listEarlierSpellings returns the other spellings of subject, except known, that hold a live grant or membership
+// from before the format that records each spelling: Format4, or Format6 with the rule EverySpellingIsRecorded.
 func (w SpellingWriter) listEarlierSpellings(subject string, known []string) (spellings []string) {
 	t := w.transaction
-	if t.Summary.format4Index == 0 {
+	upgradeIndex, maxCount := t.Summary.format4Index, maxSpellingCount
+	if t.HasRule(migration.EverySpellingIsRecorded) {
+		upgradeIndex, maxCount = t.Summary.format6Index, maxTotalSpellingCount
+	}
+	if upgradeIndex == 0 {
 		return nil
 	}
-	for _, candidate := range t.database.listCandidateSpellings(model.LowercaseASCII(subject)) {
-		if candidate == subject || slices.Contains(known, candidate) || len(spellings) == maxSpellingCount {
+	for _, candidate := range t.database.listCandidateSpellings(model.LowercaseASCII(subject), upgradeIndex) {
+		if candidate == subject || slices.Contains(known, candidate) || len(spellings) == maxCount {
 			continue
 		}
 		if slices.ContainsFunc(t.ListUnexpiredIDs(keyspace.NewListing(keyspace.ListingBySubject, candidate)), func(id model.ID) bool {
-			if id.GetIndex() >= t.Summary.format4Index || t.Grants.GetRevokedIndex(id) != 0 {
+			if id.GetIndex() >= upgradeIndex || t.Grants.GetRevokedIndex(id) != 0 {
 				return false
 			}
 			g, exists := t.Grants.FindRecord(id)
@@ -108,11 +184,11 @@ func (w SpellingWriter) listEarlierSpellings(subject string, known []string) (sp
 	return spellings
 }
 
-// listCandidateSpellings returns, in order, a superset of the spellings of lowercase that hold a live record from before Format4.
-// It differs between replicas. No such record is added in Format4, so only the first call searches the check index.
-func (d *Database) listCandidateSpellings(lowercase string) []string {
-	if d.candidateSpellings == nil {
-		d.candidateSpellings = map[string][]string{}
+// listCandidateSpellings returns, in order, a superset of the spellings of lowercase that hold a live record from before upgradeIndex.
+// It differs between replicas. No such record is added later, so only the first call with upgradeIndex searches the check index.
+func (d *Database) listCandidateSpellings(lowercase string, upgradeIndex uint64) []string {
+	if d.candidateSpellings == nil || d.candidateUpgradeIndex != upgradeIndex {
+		d.candidateSpellings, d.candidateUpgradeIndex = map[string][]string{}, upgradeIndex
 		for _, name := range d.index.ListNamesWithUppercase() {
 			key := model.LowercaseASCII(name)
 			d.candidateSpellings[key] = append(d.candidateSpellings[key], name)
@@ -130,6 +206,9 @@ func (v *View) isBeforeUpgradeAndOffboarding(q entity.Request) bool {
 
 // RefuseCaseVariants extends the suspension of subject to the credentials of all subjects with the same lowercase form.
 func (w SpellingWriter) RefuseCaseVariants(subject string) {
+	if w.transaction.HasRule(migration.ImportBlocksCoverReusedNames) {
+		w.transaction.Imports.BlockImports(access.GetAnyCaseKey(subject))
+	}
 	if w.transaction.Summary.Access.FindSuspendedSpelling(subject) != subject {
 		w.AdmitCaseVariants(subject)
 		w.setSuspensionIgnoresCase(subject, true)

@@ -54,6 +54,10 @@ type Summary struct {
 	clusterFormat uint32
 	// format4Index is the index of the upgrade to Format4, or 0.
 	format4Index uint64
+	// format6Index is the index of the upgrade to Format6, or 0.
+	format6Index uint64
+	// personMigrationKey is where AdvanceMigration continues, or empty.
+	personMigrationKey []byte
 }
 
 // GetCursor returns the position of the summary in its history.
@@ -81,6 +85,8 @@ func (s *Summary) EncodeProgress() *wire.StoredProgress {
 		HistoryId:              s.historyID,
 		ClusterFormat:          s.clusterFormat,
 		Format4Index:           s.format4Index,
+		Format6Index:           s.format6Index,
+		PersonMigrationKey:     s.personMigrationKey,
 	}
 }
 
@@ -131,6 +137,8 @@ func (l loader) loadSummary() *Summary {
 		capacity:           progress.Capacity,
 		historyID:          progress.HistoryId,
 		format4Index:       progress.Format4Index,
+		format6Index:       progress.Format6Index,
+		personMigrationKey: progress.PersonMigrationKey,
 		clusterFormat:      progress.ClusterFormat,
 		dataLoss: dataLoss{
 			suspendedBeforeIndex:   progress.SuspendedBeforeIndex,

@@ -60,7 +60,7 @@ func (o addRoleOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
 	if refusal == nil && e.HasRule(migration.NamePrefixesDoNotOverlap) {
 		refusal = e.Summary.Access.TenantNames.CheckOverlap(namePrefixField, o.NamePrefix, o.Scopes)
 	}
-	if refusal == nil {
+	if refusal = cmp.Or(refusal, e.Spellings.CheckRoleSpelling(o.Subject)); refusal == nil {
 		e.Policy.AddRole(principal, role, scopes...)
 		e.GetPersonWriter().RemoveDormantRole(o.Subject, o.Role, o.Scopes)
 	}

@@ -141,6 +141,7 @@ func (o requestAccessOperation) ExecuteWrite(e *execution.Context) *apierror.Err
 		checkEntitlementActive(e, source, source.RequiredApprovals == 0),
 		checkWithinEntitlement(e, q, source, allowed), o.checkMaxAccess(e, q), refusal, quotaRefusal,
 		checkApproversExist(e, source.Entitlement), checkRequirements(e, q, source),
+		e.Spellings.CheckSpelling(q.Requester, q.Requester, false), e.GetPersonTable().CheckTokenIDs(e.Caller),
 	); refusal != nil {
 		return refusal
 	}

@@ -110,6 +110,9 @@ func (o approveRequestOperation) ExecuteWrite(e *execution.Context) *apierror.Er
 	if refusal := cmp.Or(checkEntitlementActive(e, source, isLastApproval), checkApprovable(e, q)); refusal != nil {
 		return refusal
 	}
+	if refusal := e.GetPersonTable().CheckTokenIDs(e.Caller); refusal != nil {
+		return refusal
+	}
 	if q.Actions = listRemainingActions(e, q, source); len(q.Actions) == 0 {
 		return apierror.NewForField(apierror.FailedPrecondition, validation.RequestIDField,
 			"request %s lost all its actions when they were removed from an action set; request again", q.RequestId)

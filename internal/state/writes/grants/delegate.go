@@ -65,7 +65,7 @@ func (o delegateOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
 		checkParentActive(e, parent), e.ActionSets.CheckNames(validation.ActionSetsField, o.ActionSets), validation.CheckExpandedActions(actions),
 		o.checkActionNames(e, parent), e.Summary.CheckConditionName(conditionField, o.Condition),
 		o.checkScope(e, parent, actions[:min(len(actions), model.MaxActions)]), checkApprovedDelegate(e, parent, o.Subject, o.Group),
-		checkGrantee(e, o, tables.MaxDelegatedShapeCount), refusal,
+		checkGrantee(e, o, tables.MaxDelegatedShapeCount), e.Spellings.CheckSpelling(o.Subject, e.Caller.GetSubject(), true), refusal,
 	); refusal != nil {
 		return refusal
 	}

@@ -63,9 +63,13 @@ func AdmitImport(e *execution.Context, request tables.ImportedRequest) *apierror
 		return newAlreadyImported(request, id)
 	}
 	isBlocked := func(name string) bool { return !options.IncludeRevokedSubjects && e.Imports.IsImportBlocked(name) }
-	if isBlocked(grantee) {
+	if isBlocked(grantee) || isBlocked(access.GetAnyCaseKey(grantee)) {
 		return apierror.NewForField(apierror.SubjectRevoked, "subject",
 			"the grants of %s were revoked after an import began", entity.QuoteGrantee(grantee))
+	}
+	if isMembership && e.HasRule(migration.ImportBlocksCoverReusedNames) && isBlocked(model.GetGroupKey(membership.GetGroup())) {
+		return apierror.NewForField(apierror.SubjectRevoked, "group",
+			"group %s was deleted after an import began", model.Quote(membership.GetGroup()))
 	}
 	if isMembership && isBlocked(GetMemberBlock(membership)) {
 		return apierror.NewForField(apierror.SubjectRevoked, "subject",

@@ -132,7 +132,7 @@ func (o grantOperation) FindFormat2Feature() string { return findGrantFeature(o)
 func (o grantOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
 	if refusal := cmp.Or(
 		AuthorizeIssuerVerb(e, access.IssueGrant),
-		checkGrantee(e, o, tables.MaxIssuedShapeCount),
+		checkGrantee(e, o, tables.MaxIssuedShapeCount), e.Spellings.CheckSpelling(o.Subject, e.Caller.GetSubject(), false),
 		e.ActionSets.CheckNames(validation.ActionSetsField, o.ActionSets),
 		e.Summary.CheckConditionName(conditionField, o.Condition),
 		e.CheckActionsAreNoSets("actions", o.Actions),

@@ -10,6 +10,7 @@ import (
 	"polaris.example/grantd/internal/state/access"
 	"polaris.example/grantd/internal/state/entity"
 	"polaris.example/grantd/internal/state/execution"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/removals"
 	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/state/validation"
@@ -128,6 +129,9 @@ func (o deleteGroupOperation) ExecuteWrite(e *execution.Context) *apierror.Error
 	e.Grants.RevokeGrantee(model.GetGroupKey(o.Group), e.NewGrantID(), e.NewRevocation())
 	e.Grants.RevokeGroupRoot(o.Group, e.NewRevocation())
 	grants.RevokeDependents(e, tables.DependencyTarget{Group: o.Group})
+	if e.HasRule(migration.ImportBlocksCoverReusedNames) {
+		e.Imports.BlockImports(model.GetGroupKey(o.Group))
+	}
 	e.Change.Kind, e.Change.Cascades = pb.Change_GROUP_DELETED, true
 	return nil
 }

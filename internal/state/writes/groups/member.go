@@ -60,6 +60,7 @@ func (o addMemberOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
 	}
 	period, refusal := entity.ResolveValidity(o, entity.Validity{NotBefore: e.Summary.Floor}, e.Summary.Floor)
 	refusal = cmp.Or(refusal, e.CheckSubjectIsNoGroup("subject", o.Subject, "member_group (--member-group)"))
+	refusal = cmp.Or(refusal, e.Spellings.CheckSpelling(o.Subject, e.Caller.GetSubject(), false))
 	if refusal = cmp.Or(refusal, CheckMember(e, o.AddMemberRequest)); refusal != nil {
 		return grants.PreferAlreadyImported(e, grants.ImportedMembership(o), refusal)
 	}

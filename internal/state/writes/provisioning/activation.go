@@ -126,6 +126,11 @@ func findCertainHolder(e *execution.Context, subject string) *pb.Person {
 	return person
 }
 
+// findWholeHolder is findCertainHolder, together with the holders that a token ID shows to be the same.
+func findWholeHolder(e *execution.Context, subject string) *pb.Person {
+	return e.GetPersonTable().FindWholePerson(subject, func(other string) *pb.Person { return findCertainHolder(e, other) })
+}
+
 // updateLatestActivations applies updateActivation to the latest activation of each unconfirmed one of users.
 func updateLatestActivations(e *execution.Context, users []*pb.DirectoryEntry, updateActivation func(*wire.StoredActivation)) {
 	for _, user := range users {

@@ -25,7 +25,7 @@ func TestOffboardingOfCaseVariantsSurvivesARestart(t *testing.T) {
 	f.ExpectStoredCheck("ALICE", "docs/a", pb.Reason_REVOKED)
 	f.ExpectState(pending, pb.AccessRequest_REVOKED)
 	f.ExpectWrite("alice", f.NewRequest("docs"), apierror.Unauthenticated, `"Alice" is suspended`)
-	f.ExpectWrite("admin", f.NewReinstatement("Alice"), statetest.Succeeded)
+	f.RunWrite("admin", `reinstate_subject {subject: "Alice" overrides_offboarding: true}`)
 	f.ExpectWrite("alice", f.NewRequest("docs"), statetest.Succeeded)
 	f.SkipDays(1)
 	testutil.RequireEqual(t, "key count of spellings", f.CountKeys(keyspace.PrefixSpellings), 0)

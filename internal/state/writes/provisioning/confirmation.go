@@ -89,7 +89,7 @@ func confirmReturn(e *execution.Context, user *pb.DirectoryEntry) {
 	for _, dormancy := range dormancies {
 		restoreRights(e, user, dormancy)
 	}
-	holder := findCertainHolder(e, user.Target)
+	holder := findWholeHolder(e, user.Target)
 	if confirmed.IsReinstated && !e.IsSuspendedByAdmin(user.Target, "") {
 		listNames(e, tables.ListPersonSubjects(holder)).reinstateHolder(e, holder, user.Target)
 	}

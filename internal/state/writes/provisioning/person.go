@@ -21,9 +21,19 @@ func getUser(e *execution.Context, subject string) *pb.DirectoryEntry {
 	return e.GetUserTable().GetEntry(pb.DirectoryEntry_TARGET, subject)
 }
 
+func findWholePerson(e *execution.Context, subject string) *pb.Person {
+	people := e.GetPersonTable()
+	return people.FindWholePerson(subject, people.FindPerson)
+}
+
 // countPresentSubjects omits the former subjects of SCIM users, which putPerson can drop.
 func countPresentSubjects(e *execution.Context, person *pb.Person) int {
 	return len(e.GetPersonTable().ListUsers(person)) + len(person.LinkedSubjects)
+}
+
+// isReinstatedFormerName reports whether subject, which no user has, can hold access and must therefore stay with its person.
+func isReinstatedFormerName(e *execution.Context, subject string) bool {
+	return e.HasRule(migration.PeopleAreFoundByEveryKey) && !e.Summary.Access.IsSuspendedInAnyCase(subject)
 }
 
 // putPerson stores person, under newID if it has no ID. Beyond tables.MaxPersonSubjectCount it drops the oldest former subjects,
@@ -33,7 +43,7 @@ func putPerson(e *execution.Context, person *pb.Person, newID string) {
 	for _, dropsDormant := range []bool{false, true} {
 		excessCount := len(tables.ListPersonSubjects(person)) - tables.MaxPersonSubjectCount
 		person.DirectorySubjects = slices.DeleteFunc(person.DirectorySubjects, func(subject string) bool {
-			if excessCount <= 0 || getUser(e, subject).Revision != 0 {
+			if excessCount <= 0 || getUser(e, subject).Revision != 0 || isReinstatedFormerName(e, subject) {
 				return false
 			}
 			dormancies := people.ListSubjectDormancies(subject)
@@ -129,14 +139,17 @@ func listOffboardedLinks(e *execution.Context, user *pb.DirectoryEntry) personNa
 	if !e.HasRule(migration.PeopleHaveIDs) {
 		return nil
 	}
-	person := e.GetPersonTable().FindPerson(user.Target)
+	people := e.GetPersonTable()
 	isOtherActiveUser := func(other *pb.DirectoryEntry) bool {
-		return other.Active && other.EntryId != user.EntryId && !e.GetPersonTable().IsUnconfirmed(other)
+		return other.Active && other.EntryId != user.EntryId && !people.IsUnconfirmed(other)
 	}
-	if len(person.LinkedSubjects) == 0 || slices.ContainsFunc(e.GetPersonTable().ListUsers(person), isOtherActiveUser) {
-		return nil
+	// An active user that only a token ID connects to the person does not keep its linked subjects.
+	for _, person := range []*pb.Person{people.FindWholePerson(user.Target, people.FindPerson), people.FindPerson(user.Target)} {
+		if len(person.LinkedSubjects) > 0 && !slices.ContainsFunc(people.ListUsers(person), isOtherActiveUser) {
+			return listNames(e, person.LinkedSubjects)
+		}
 	}
-	return listNames(e, person.LinkedSubjects)
+	return nil
 }
 
 // listSubjects includes the case variants.
@@ -154,6 +167,19 @@ func (names personNames) checkNotRecoverySubject(e *execution.Context) (refusal 
 	return refusal
 }
 
+// checkPositions refuses the suspension of names if the log entry cannot give an ID to each revocation.
+// Only many subjects that token IDs connect, each with many letter cases, need more than a write has reserved.
+func (names personNames) checkPositions(e *execution.Context) *apierror.Error {
+	// The remainder is for the letter cases and the roles of one SCIM user.
+	const reservedCount = 2048
+	if count := len(names.listSubjects()); e.HasRule(migration.EverySpellingIsRecorded) &&
+		e.GetPosition()+count+reservedCount > model.MaxPosition {
+		return apierror.New(apierror.LimitExceeded,
+			`the person has %d subjects and letter cases, which one write cannot suspend; first separate some with "grantd person unlink"`, count)
+	}
+	return nil
+}
+
 func (names personNames) suspendAsProvisioner(e *execution.Context) {
 	for _, name := range names {
 		suspendAsProvisioner(e, name.subject)
@@ -168,7 +194,7 @@ func (names personNames) extendAdminSuspension(e *execution.Context) {
 		if !e.IsSuspendedByAdmin(name.subject, e.GetSuspension(name.subject).Provisioner) {
 			recordSuspension(e, name.subject, "the same person is suspended under another subject", false, "")
 			name.variants.endAccessWithReason(e, otherSpellingReason)
-			people.SetRefusedUserIDs(name.subject, people.GetIdentity(name.subject).ListUserIDDigests())
+			people.SetRefusedUserIDs(name.subject, people.ListSubjectDigests(name.subject))
 		}
 	}
 	if len(names) > 0 {

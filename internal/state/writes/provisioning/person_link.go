@@ -98,7 +98,7 @@ func (o unlinkSubjectOperation) ExecuteWrite(e *execution.Context) *apierror.Err
 		return refusal
 	}
 	people := e.GetPersonWriter()
-	if len(tables.ListPersonSubjects(people.FindPerson(o.Subject))) == 1 && len(people.GetIdentity(o.Subject).ListUserIDDigests()) == 0 {
+	if len(tables.ListPersonSubjects(people.FindPerson(o.Subject))) == 1 && len(people.ListSubjectDigests(o.Subject)) == 0 {
 		return apierror.NewForField(apierror.FailedPrecondition, "subject", "%s is linked to no other subject", model.Quote(o.Subject))
 	}
 	separated, remainder := splitPerson(e, people.FindPerson(o.Subject), []string{o.Subject})
@@ -122,4 +122,5 @@ func separatePeople(e *execution.Context, separated, remainder *pb.Person, subje
 		}
 	}
 	people.DeleteTokenIDs(subject)
+	people.DeleteSharedTokenIDs(separated, remainder)
 }

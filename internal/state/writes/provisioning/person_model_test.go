@@ -186,7 +186,7 @@ func (m *peopleModel) toggleSuspension(user *modelUser) {
 	human.isSuspended = !m.Machine.GetSummary().Access.IsSuspended(subject) || m.random.IntN(4) == 0
 	switch {
 	case !human.isSuspended:
-		m.runWrite(`reinstate_subject {subject: %q}`, subject)
+		m.runWrite(`reinstate_subject {subject: %q overrides_offboarding: true}`, subject)
 		if index := slices.IndexFunc(m.users, func(u *modelUser) bool { return u.entry.Target == subject && !u.entry.Active }); index >= 0 {
 			m.putUser(m.users[index], subject, false) // The provider repeats the deactivation that the admin has overruled.
 		}

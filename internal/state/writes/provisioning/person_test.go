@@ -52,7 +52,7 @@ var secondNames = map[string]func(f *statetest.Fixture, first, second string) (f
 	"former name": func(f *statetest.Fixture, first, second string) (string, string) {
 		putActiveUser(f, "u", "", first, 0)
 		putActiveUser(f, "u", "", second, 1)
-		f.RunWrite("admin", `reinstate_subject {subject: %q}`, first)
+		f.RunWrite("admin", `reinstate_subject {subject: %q overrides_offboarding: true}`, first)
 		return "a", "b"
 	},
 	"token ID": func(*statetest.Fixture, string, string) (string, string) { return "a", "a" },
@@ -103,7 +103,7 @@ func TestSuspensionAndReinstatementCoverEveryNameOfAPerson(t *testing.T) {
 				f.ExpectWriteBy(newTokenCaller("carol", "c"), f.NewApproval(request), apierror.FailedPrecondition, "REVOKED")
 				f.ReopenMachine(state.Options{})
 			}
-			f.ExpectWrite("admin", f.NewReinstatement("alice"), statetest.Succeeded)
+			f.RunWrite("admin", `reinstate_subject {subject: "alice" overrides_offboarding: %t}`, name == "former name")
 			f.ExpectWriteBy(newTokenCaller("bob", bobID), f.NewRequest("docs"), statetest.Succeeded)
 		})
 	}

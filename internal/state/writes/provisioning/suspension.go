@@ -35,6 +35,13 @@ func (o suspensionOperation) FindFormat5Feature() string {
 	return ""
 }
 
+func (o suspensionOperation) FindFormat6Feature() string {
+	if o.OverridesOffboarding {
+		return "overrides_offboarding"
+	}
+	return ""
+}
+
 type suspendSubjectOperation struct{ suspensionOperation }
 
 // NewSuspendSubject returns the operation of Write.SuspendSubject.
@@ -54,13 +61,14 @@ func (o suspendSubjectOperation) ExecuteWrite(e *execution.Context) *apierror.Er
 	for index, name := range names {
 		// A replay repeats SCIM's suspension of a former name as an admin. That must not refuse the user's tokens under its present one.
 		if isByAdmin && e.HasRule(migration.PeopleHaveIDs) && (o.followsPerson(e) || o.Reason != provisioningReason) {
-			userIDDigests[index] = e.GetPersonTable().GetIdentity(name.subject).ListUserIDDigests()
+			userIDDigests[index] = e.GetPersonTable().ListSubjectDigests(name.subject)
 		}
 		if tables.SharesDigest(userIDDigests[index], e.Caller.GetUserIdDigests()) {
 			refusedSubjects = append(refusedSubjects, e.Caller.GetSubject())
 		}
 	}
-	if refusal := cmp.Or(e.Summary.CheckNotLastAdmin(refusedSubjects...), names.checkNotRecoverySubject(e)); refusal != nil {
+	refusal := cmp.Or(e.Summary.CheckNotLastAdmin(refusedSubjects...), names.checkNotRecoverySubject(e), names.checkPositions(e))
+	if refusal != nil {
 		return refusal
 	}
 	suspendSubject(e, o.SuspensionRequest, !isByAdmin, e.Caller.GetSubject())
@@ -74,7 +82,7 @@ func (o suspendSubjectOperation) ExecuteWrite(e *execution.Context) *apierror.Er
 		}
 	}
 	if e.HasRule(migration.UncertainHolderHasDormantRights) {
-		cancelReinstatements(e, e.GetPersonTable().FindPerson(o.Subject))
+		cancelReinstatements(e, findWholePerson(e, o.Subject))
 	}
 	o.recordCoverage(e, names)
 	return nil
@@ -88,7 +96,7 @@ func (o suspensionOperation) followsPerson(e *execution.Context) bool {
 func (o suspendSubjectOperation) listSuspendedNames(e *execution.Context) personNames {
 	switch {
 	case o.followsPerson(e):
-		return listNames(e, tables.ListPersonSubjects(e.GetPersonTable().FindPerson(o.Subject)))
+		return listNames(e, tables.ListPersonSubjects(findWholePerson(e, o.Subject)))
 	case e.HasRule(migration.PeopleHaveIDs) && e.GetPersonTable().FindUser(o.Subject).Revision == 0:
 		return listNames(e, []string{o.Subject})
 	}
@@ -141,9 +149,12 @@ func (o reinstateSubjectOperation) ExecuteWrite(e *execution.Context) *apierror.
 	if !e.Summary.Access.IsSuspended(o.Subject) {
 		return apierror.NewForField(apierror.FailedPrecondition, "subject", "%s is not suspended", model.Quote(o.Subject))
 	}
+	if refusal := o.checkNotOffboarded(e); refusal != nil {
+		return refusal
+	}
 	holder := &pb.Person{}
 	if o.followsPerson(e) && e.IsSuspendedByAdmin(o.Subject, "") {
-		holder = findCertainHolder(e, o.Subject)
+		holder = findWholeHolder(e, o.Subject)
 	}
 	names := listNames(e, tables.ListPersonSubjects(holder))
 	reinstateSubject(e, o.Subject)
@@ -152,7 +163,33 @@ func (o reinstateSubjectOperation) ExecuteWrite(e *execution.Context) *apierror.
 	return nil
 }
 
-// reinstateHolder ends the admin's suspension of names, which are those of a result of findCertainHolder.
+// checkNotOffboarded refuses a subject that SCIM has offboarded, unless the request overrides that.
+func (o reinstateSubjectOperation) checkNotOffboarded(e *execution.Context) *apierror.Error {
+	if !e.HasRule(migration.ReinstatementsKeepOffboarding) || o.OverridesOffboarding {
+		return nil
+	}
+	subject := cmp.Or(e.GetPersonTable().FindUser(o.Subject).Target, o.Subject)
+	if !isOffboarded(e, findWholeHolder(e, subject), subject) {
+		return nil
+	}
+	return apierror.NewForField(apierror.FailedPrecondition, "subject",
+		"SCIM has offboarded %s; name an active subject of the person, first activate the user, or set overrides_offboarding "+
+			`("grantd reinstate-subject --override-offboarding")`, model.Quote(o.Subject))
+}
+
+// isOffboarded reports whether SCIM has deactivated, deleted or renamed subject, or has offboarded the holder to which it is linked.
+func isOffboarded(e *execution.Context, holder *pb.Person, subject string) bool {
+	people := e.GetPersonTable()
+	if slices.Contains(holder.LinkedSubjects, subject) {
+		hasUser := len(people.FindPerson(subject).DirectorySubjects) > 0 ||
+			e.HasRule(migration.PeopleAreFoundByEveryKey) && len(holder.DirectorySubjects) > 0
+		return hasUser && !slices.ContainsFunc(people.ListUsers(holder), (*pb.DirectoryEntry).GetActive)
+	}
+	user := getUser(e, subject)
+	return !user.Active && (user.Revision != 0 || e.GetSubjectHistory(subject).FormerEntryId != "")
+}
+
+// reinstateHolder ends the admin's suspension of names, which are those of a result of findWholeHolder.
 func (names personNames) reinstateHolder(e *execution.Context, holder *pb.Person, reinstatedSubject string) {
 	for _, name := range names {
 		reinstateName(e, holder, name, "the same person was reinstated as "+reinstatedSubject)
@@ -166,18 +203,13 @@ func (names personNames) reinstateHolder(e *execution.Context, holder *pb.Person
 
 // reinstateName ends the admin's suspension of one name of holder. One that SCIM has offboarded stays so.
 func reinstateName(e *execution.Context, holder *pb.Person, name personName, reason string) {
-	people, user := e.GetPersonTable(), getUser(e, name.subject)
-	isOffboarded := !user.Active && (user.Revision != 0 || e.GetSubjectHistory(name.subject).FormerEntryId != "")
-	if slices.Contains(holder.LinkedSubjects, name.subject) {
-		isOffboarded = len(people.FindPerson(name.subject).DirectorySubjects) > 0 &&
-			!slices.ContainsFunc(people.ListUsers(holder), (*pb.DirectoryEntry).GetActive)
-	}
+	staysSuspended := isOffboarded(e, holder, name.subject)
 	for _, subject := range append(name.variants.subjects, name.subject) {
 		if !e.IsSuspendedByAdmin(subject, "") {
 			continue
 		}
 		recordReinstatement(e, subject, reason)
-		if isOffboarded && subject == name.subject {
+		if staysSuspended && subject == name.subject {
 			personNames{name}.suspendAsProvisioner(e)
 		} else {
 			restoreAfterReinstatement(e, subject)

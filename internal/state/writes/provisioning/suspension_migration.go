@@ -18,17 +18,26 @@ const migrationSubject = "grantd:upgrade"
 // MigrateSuspensions extends each earlier suspension of a SCIM user to all letter cases of its subject. Format 3 matched every
 // suspension exactly, and format 4 still did if the admin had spelled the subject differently from the directory.
 func MigrateSuspensions(e *execution.Context) {
-	e.BeginProposal(&wire.Proposal{Caller: &wire.Caller{Subject: migrationSubject}})
-	e.Write = &pb.Write{Operation: &pb.Write_SuspendSubject{SuspendSubject: &pb.SuspensionRequest{}}}
-	buckets := e.Listings.ListSearchedBuckets(false)
-	// The entry of a deleted user is gone, so any other shows how the subjects are formed. userName is the default.
-	sample := e.GetUserTable().ListAllEntries(&pb.ListDirectoryEntriesRequest{}, 1).Entries
-	usesUserNames := len(sample) == 0 || tables.IsNamedByUserName(sample[0])
+	beginMigration(e)
+	buckets, usesUserNames := e.Listings.ListSearchedBuckets(false), areSubjectsUserNames(e)
 	for _, subject := range e.Summary.Access.ListSuspendedSubjects() {
 		if e.Summary.Access.FindSuspendedSpelling(subject) == "" {
 			extendSuspension(e, subject, usesUserNames, buckets)
 		}
 	}
+}
+
+// beginMigration makes migrationSubject the caller of the following derived writes.
+func beginMigration(e *execution.Context) {
+	e.BeginProposal(&wire.Proposal{Caller: &wire.Caller{Subject: migrationSubject}})
+	e.Write = &pb.Write{Operation: &pb.Write_SuspendSubject{SuspendSubject: &pb.SuspensionRequest{}}}
+}
+
+// areSubjectsUserNames reports whether the directory forms subjects from userName, which is the default.
+// The entry of a deleted user is gone, so any other shows that.
+func areSubjectsUserNames(e *execution.Context) bool {
+	sample := e.GetUserTable().ListAllEntries(&pb.ListDirectoryEntriesRequest{}, 1).Entries
+	return len(sample) == 0 || tables.IsNamedByUserName(sample[0])
 }
 
 func extendSuspension(e *execution.Context, subject string, usesUserNames bool, buckets []keyspace.Bucket) {
@@ -46,7 +55,7 @@ func extendSuspension(e *execution.Context, subject string, usesUserNames bool, 
 	if variants.target == "" || e.Summary.CheckNotLastAdmin(names.listSubjects()...) != nil || names.checkNotRecoverySubject(e) != nil {
 		return
 	}
-	// Each revocation needs a position in the log entry. Without one, the credentials are still refused, but the grants run to their end.
+	// Each revocation needs a position in the log entry. Without one, AdvancePersonRepair ends the grants.
 	hasPosition := func() bool { return e.GetPosition() < model.MaxPosition/2 }
 	if !e.Summary.Access.IsSuspended(target) && hasPosition() {
 		recordSuspension(e, target, otherSpellingReason, false, "")

@@ -39,7 +39,7 @@ func deprovisionUser(e *execution.Context, user *pb.DirectoryEntry, keepsEntry b
 	variants, links := findCaseVariants(e, user), listOffboardedLinks(e, user)
 	subjects := append([]string{user.Target}, variants.subjects...)
 	if refusal := cmp.Or(e.Summary.CheckNotLastAdmin(append(links.listSubjects(), subjects...)...),
-		variants.checkNotRecoverySubject(e), links.checkNotRecoverySubject(e)); refusal != nil {
+		variants.checkNotRecoverySubject(e), links.checkNotRecoverySubject(e), links.checkPositions(e)); refusal != nil {
 		return refusal
 	}
 	keepUnattributedSuspension(e, user)

@@ -106,7 +106,8 @@ func (p *userPlan) storePerson(e *execution.Context, newID string, wasHolderSusp
 	if person.PersonId != "" && !p.changesSubject && !p.changesPerson && p.user.ExternalId == p.previous.ExternalId {
 		return
 	}
-	if isJoining := p.previous.Revision == 0 || p.changesPerson; isJoining && countPresentSubjects(e, person) >= tables.MaxPersonSubjectCount {
+	isJoining := p.previous.Revision == 0 || p.changesPerson
+	if isJoining && countPresentSubjects(e, person) >= tables.MaxPersonSubjectCount && !e.HasRule(migration.PeopleAreFoundByEveryKey) {
 		person.Reset()
 	}
 	if holder.PersonId != "" && holder.PersonId != person.PersonId && !p.isJoined(holder) {
@@ -116,13 +117,19 @@ func (p *userPlan) storePerson(e *execution.Context, newID string, wasHolderSusp
 			e.GetPersonWriter().RetainSuspension(holder)
 		}
 	}
+	for _, other := range p.spellingHolders {
+		if other.PersonId != holder.PersonId && other.PersonId != person.PersonId && !p.isJoined(other) {
+			removeSubject(e, other, p.user.Target)
+			e.GetPersonWriter().PutPerson(other)
+		}
+	}
 	for _, other := range p.joinedPeople {
 		recordLaterSubjects(e, []*pb.DirectoryEntry{p.user}, tables.ListPersonSubjects(other))
 		mergePeople(e, person, other)
 	}
 	p.recordSubjectWithOtherUsers(e)
 	// A corrected external ID may be another person's. putPerson records it again if another user of this one has it.
-	isCorrected := p.user.ExternalId != p.previous.ExternalId && p.user.ExternalId != "" && !p.changesPerson &&
+	isCorrected := p.hasNewExternalIDKey(e) && p.user.ExternalId != "" && !p.changesPerson &&
 		p.uncertainty != changedNickname
 	if people := e.GetPersonWriter(); isCorrected && people.FindPersonByExternalID(p.previous).PersonId == person.PersonId {
 		people.PutExternalID(p.previous, "")

@@ -22,6 +22,10 @@ type userPlan struct {
 	// joinedPeople are merged into person. If an admin has suspended any of them, mergedNames has the names that are suspended now.
 	joinedPeople []*pb.Person
 	mergedNames  personNames
+	// spellingHolders have linked a letter case of the user's subject.
+	spellingHolders []*pb.Person
+	// excessSubjectCount, unless 0, is the number of subjects that the person would have beyond the limit.
+	excessSubjectCount int
 	// endedSubjects and offboardedNames are suspended, and the case variants of the former and the present subject lose their access.
 	endedSubjects                   []string
 	offboardedNames                 personNames
@@ -65,6 +69,9 @@ func (p *userPlan) planPerson(e *execution.Context) {
 	} else {
 		p.person = people.FindPerson(p.previous.Target)
 	}
+	if p.changesSubject && ignoresLetterCase(e, p.user) {
+		p.spellingHolders = people.ListPeopleOfSpellings(p.user.Target)
+	}
 	p.planMerges(e)
 	if p.previous.Active && !p.user.Active {
 		p.offboardedNames = listOffboardedLinks(e, p.previous)
@@ -74,25 +81,63 @@ func (p *userPlan) planPerson(e *execution.Context) {
 // planMerges finds the other people that the new external ID or the new subject of p.user shows to be the same.
 func (p *userPlan) planMerges(e *execution.Context) {
 	var candidates []*pb.Person
-	if p.user.ExternalId != p.previous.ExternalId {
+	findsByEveryKey := e.HasRule(migration.PeopleAreFoundByEveryKey)
+	// A user has no stored person until the migration to Format6 has reached it.
+	if p.hasNewExternalIDKey(e) || findsByEveryKey && p.person.PersonId == "" {
 		candidates = append(candidates, e.GetPersonTable().FindPersonByExternalID(p.user))
 	}
 	// An admin can link a subject before SCIM has a user for it.
 	if !p.isReuse && !p.changesPerson && p.uncertainty == noUncertainty {
-		candidates = append(candidates, p.subjectHolder)
+		candidates = append(append(candidates, p.subjectHolder), p.spellingHolders...)
 	}
 	joinedCount := 0
 	for _, other := range candidates {
 		if other.PersonId == "" || other.PersonId == p.person.PersonId || p.isJoined(other) {
 			continue
 		}
-		if count := joinedCount + countPresentSubjects(e, other); countPresentSubjects(e, p.person)+count <= tables.MaxPersonSubjectCount {
+		count := joinedCount + countPresentSubjects(e, other)
+		if countPresentSubjects(e, p.person)+count <= tables.MaxPersonSubjectCount || findsByEveryKey && p.changesKey() {
 			p.joinedPeople, joinedCount = append(p.joinedPeople, other), count
 		}
+	}
+	if findsByEveryKey {
+		p.excessSubjectCount = p.countExcessSubjects(e)
 	}
 	if len(p.joinedPeople) > 0 && hasAdminSuspension(e, p.listKnownSubjects(e), e.Caller.GetSubject()) {
 		p.mergedNames = listNames(e, entity.SortDistinct(append(p.listKnownSubjects(e), tables.ListPersonSubjects(p.person)...)))
 	}
+}
+
+// changesKey reports whether the user gets a subject or an external ID by which another person can be found.
+func (p *userPlan) changesKey() bool {
+	return p.changesSubject || p.user.ExternalId != p.previous.ExternalId
+}
+
+// hasNewExternalIDKey is also true after a rename that changes which users the same external ID identifies, such as one to another domain.
+func (p *userPlan) hasNewExternalIDKey(e *execution.Context) bool {
+	return p.user.ExternalId != p.previous.ExternalId || e.HasRule(migration.PeopleAreFoundByEveryKey) &&
+		entity.GetExternalIDKey(p.user.ExternalId, p.user.Target) != entity.GetExternalIDKey(p.previous.ExternalId, p.previous.Target)
+}
+
+// countExcessSubjects returns by how many subjects the person would exceed its limit if the change adds one.
+func (p *userPlan) countExcessSubjects(e *execution.Context) int {
+	if p.previous.Revision != 0 && !p.changesPerson && len(p.joinedPeople) == 0 {
+		return 0
+	}
+	count := 1 // The subject of p.user, which replaces its former one and the linked letter cases.
+	for _, person := range append([]*pb.Person{p.person}, p.joinedPeople...) {
+		for _, user := range e.GetPersonTable().ListUsers(person) {
+			if user.EntryId != p.user.EntryId {
+				count++
+			}
+		}
+		for _, subject := range person.LinkedSubjects {
+			if subject != p.user.Target && (!ignoresLetterCase(e, p.user) || model.LowercaseASCII(subject) != model.LowercaseASCII(p.user.Target)) {
+				count++
+			}
+		}
+	}
+	return max(count-tables.MaxPersonSubjectCount, 0)
 }
 
 func (p *userPlan) isJoined(person *pb.Person) bool {
@@ -134,7 +179,7 @@ func (p *userPlan) isSuspendedUnderAnotherSubject(e *execution.Context) bool {
 	if e.IsSuspendedByAdmin(p.user.Target, provisioner) {
 		return false
 	}
-	if p.person != nil && p.user.ExternalId != p.previous.ExternalId && e.GetPersonTable().IsSuspendedWithoutSubject(p.user) {
+	if p.person != nil && p.hasNewExternalIDKey(e) && e.GetPersonTable().IsSuspendedWithoutSubject(p.user) {
 		return true
 	}
 	subjects := p.listSubjectsOfExternalID(e)
@@ -152,16 +197,17 @@ func (p *userPlan) isSuspendedUnderAnotherSubject(e *execution.Context) bool {
 // listSubjectsOfExternalID returns subjects of other entries, which may be deleted, that a new external ID of p.user identifies.
 func (p *userPlan) listSubjectsOfExternalID(e *execution.Context) []string {
 	externalID := p.user.ExternalId
-	if externalID == p.previous.ExternalId {
+	if !p.hasNewExternalIDKey(e) {
 		return nil
 	}
-	subjects := []string{e.GetSuspendedUserSubject(externalID)}
+	subjects := e.ListSuspendedUserSubjects(p.user)
 	if e.HasRule(migration.SuspensionsFollowPerson) {
 		subjects = append(subjects, e.GetUserTable().GetEntry(pb.DirectoryEntry_EXTERNAL_ID, externalID).Target)
 	}
-	return slices.DeleteFunc(subjects, func(subject string) bool {
+	subjects = slices.DeleteFunc(subjects, func(subject string) bool {
 		return e.HasRule(migration.PeopleHaveIDs) && !entity.IdentifiesOnePerson(externalID, p.user.Target, subject)
 	})
+	return append(subjects, e.GetPersonTable().ListTokenSubjects(p.user)...)
 }
 
 // checkEffects returns the reason why the plan cannot be applied, or nil.
@@ -181,6 +227,12 @@ func (p *userPlan) checkEffects(e *execution.Context) *apierror.Error {
 			`%s has the limit of %d unconfirmed activations; an admin must first run "grantd person confirm"`,
 			model.Quote(p.previous.Target), maxUnconfirmedActivationCount))
 	}
+	if p.excessSubjectCount > 0 {
+		refusal = cmp.Or(refusal, apierror.NewForField(apierror.LimitExceeded, "entry",
+			`the person of %s would have %d subjects, and the limit is %d; correct the external ID, or first run "grantd person unlink"`,
+			model.Quote(p.user.Target), tables.MaxPersonSubjectCount+p.excessSubjectCount, tables.MaxPersonSubjectCount))
+	}
+	refusal = cmp.Or(refusal, slices.Concat(p.offboardedNames, p.mergedNames).checkPositions(e))
 	if !p.user.Active || p.inheritsSuspension {
 		refusal = cmp.Or(refusal, p.presentVariants.checkNotRecoverySubject(e))
 	}

@@ -1,0 +1,15 @@
+package migration
+
+var (
+	// PeopleAreFoundByEveryKey finds a person by the external ID with its domain, by that of a deleted user, by the token IDs
+	// of all its subjects, and by any letter case of a linked subject. A SCIM write that would exceed its subjects is refused.
+	PeopleAreFoundByEveryKey = newRule(Format6, "PeopleAreFoundByEveryKey")
+	// EverySpellingIsRecorded refuses a grant, membership, request or role for a letter case beyond the limit.
+	// Without it, the write succeeds and an offboarding misses that spelling.
+	EverySpellingIsRecorded = newRule(Format6, "EverySpellingIsRecorded")
+	// ReinstatementsKeepOffboarding lets ReinstateSubject end the suspension of a subject that SCIM has offboarded only on request.
+	ReinstatementsKeepOffboarding = newRule(Format6, "ReinstatementsKeepOffboarding")
+	// ImportBlocksCoverReusedNames keeps an unfinished import from giving access to any letter case of an offboarded
+	// subject, and to or through a group that reuses the name of a deleted one.
+	ImportBlocksCoverReusedNames = newRule(Format6, "ImportBlocksCoverReusedNames")
+)

@@ -1,0 +1,66 @@
+package tables
+
+import (
+	"bytes"
+	"slices"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/state/keyspace"
+)
+
+// maxMigratedKeyCount bounds the keys that one log entry migrates.
+const maxMigratedKeyCount = 2048
+
+// PersonMigrator converts the records of people to Format6. A record can have been deleted since its key was scanned.
+type PersonMigrator interface {
+	// HasBudget reports whether the log entry can take another record.
+	HasBudget() bool
+	MigratePerson(person *pb.Person)
+	MigrateUser(user *pb.DirectoryEntry)
+	MigrateSuspension(subject string)
+}
+
+// IsPersonMigrationDue reports whether the next entry continues the migration of people, and must therefore start a transaction.
+func (s *Summary) IsPersonMigrationDue() bool { return len(s.personMigrationKey) > 0 }
+
+// StartMigration makes IsPersonMigrationDue true.
+func (w PersonWriter) StartMigration() {
+	w.view.Summary.personMigrationKey = newProvisioningKey(infixPerson, "")
+}
+
+// AdvanceMigration passes the next records to migrator: first all people, then all users, and then all suspensions.
+func (w PersonWriter) AdvanceMigration(migrator PersonMigrator) {
+	type phase struct {
+		prefix      []byte
+		migrateName func(name string)
+	}
+	phases := []phase{
+		{newProvisioningKey(infixPerson, ""), func(personID string) { migrator.MigratePerson(w.getPerson(personID)) }},
+		{newProvisioningKey(infixTokenIDs, ""), w.indexTokenIDs},
+		{newEntryKey(pb.DirectoryEntry_USER, pb.DirectoryEntry_ENTRY_ID, ""), func(entryID string) {
+			migrator.MigrateUser(w.view.GetUserTable().GetEntry(pb.DirectoryEntry_ENTRY_ID, entryID))
+		}},
+		{[]byte{keyspace.PrefixSuspension}, migrator.MigrateSuspension},
+	}
+	summary, remainingCount := w.view.Summary, maxMigratedKeyCount
+	first := slices.IndexFunc(phases, func(p phase) bool { return bytes.HasPrefix(summary.personMigrationKey, p.prefix) })
+	for index, p := range phases[first:] {
+		if index > 0 {
+			summary.personMigrationKey = p.prefix
+		}
+		var keys [][]byte
+		w.view.scanRange(summary.personMigrationKey, getPrefixEnd(p.prefix), func(key, _ []byte) bool {
+			keys = append(keys, bytes.Clone(key))
+			return len(keys) <= remainingCount
+		})
+		for _, key := range keys {
+			if remainingCount == 0 || !migrator.HasBudget() {
+				summary.personMigrationKey = key
+				return
+			}
+			p.migrateName(string(key[len(p.prefix):]))
+			remainingCount--
+		}
+	}
+	summary.personMigrationKey = nil
+}
