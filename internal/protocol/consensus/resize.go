@@ -66,7 +66,7 @@ func (l *Leader) keepsMembersServing(additions []*wire.Member) bool {
 
 // observeSilence records which voters answer no responsive voter. The leader's own links do not suffice:
 // a leader with two broken links would remove two healthy voters, and the rest would depend on that leader.
-// A voter that applies nothing, as with a hung disk, counts as silent too: it answers rounds, but helps to release no write.
+// A responsive voter that applies nothing, as with a hung disk, counts as silent too, because it helps to release no write.
 func (l *Leader) observeSilence() {
 	if !l.hasSixVoterNodes() {
 		return
@@ -80,7 +80,8 @@ func (l *Leader) observeSilence() {
 		})
 	}
 	for _, member := range l.member.Membership.Members {
-		if member.Role == wire.Member_VOTER && member.Node != cluster.Self && cluster.Peers.GetPeer(member.Node).IsApplyStalled(cluster.Now) {
+		isLinkedVoter := member.Role == wire.Member_VOTER && member.Node != cluster.Self && l.isResponsive(member)
+		if isLinkedVoter && cluster.Peers.GetPeer(member.Node).IsApplyStalled(cluster.Now) {
 			silent = append(silent, member.Node)
 		}
 	}

@@ -86,7 +86,7 @@ func (t Table) ObserveApplyProgress(now clock.Ticks, lastIndex uint64) {
 		}
 	}
 	for _, peer := range t {
-		if peer.AppliedIndex >= lastIndex {
+		if peer.AppliedIndex >= lastIndex || !peer.HasRecentRequest(now) {
 			peer.waitingSince = 0
 		} else if peer.waitingSince == 0 || peer.waitingIndex != peer.AppliedIndex {
 			peer.waitingIndex, peer.waitingSince = peer.AppliedIndex, now
