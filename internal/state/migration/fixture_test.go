@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"math"
 	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -55,8 +56,12 @@ func runForEachRelease(t *testing.T, test func(*testing.T, migration.Format)) {
 	}
 }
 
+// getArchivePath returns the archive to which this version adds fixtures of format. The archives of earlier versions never change.
 func getArchivePath(format migration.Format) string {
-	return fmt.Sprintf("testdata/format-%d.tar.zst", format)
+	if format == migration.LatestFormat {
+		return fmt.Sprintf("testdata/format-%d.tar.zst", format)
+	}
+	return fmt.Sprintf("testdata/format-%d.added-in-%d.tar.zst", format, migration.LatestFormat)
 }
 
 func readArchive(t *testing.T, path string) fs.FS {
@@ -82,7 +87,14 @@ var fixturesByFormat = map[migration.Format][]*fixture{}
 
 func getFixtures(t *testing.T, format migration.Format) []*fixture {
 	if fixturesByFormat[format] == nil {
-		fixturesByFormat[format] = loadFixtures(t, readArchive(t, getArchivePath(format)))
+		paths, err := filepath.Glob(fmt.Sprintf("testdata/format-%d.*", format))
+		testutil.RequireNoError(t, err)
+		for _, path := range paths {
+			fixturesByFormat[format] = append(fixturesByFormat[format], loadFixtures(t, readArchive(t, path))...)
+		}
+		if len(paths) == 0 && *candidateDirectory == "" {
+			t.Fatalf("format %d has no archive of fixtures", format)
+		}
 	}
 	return fixturesByFormat[format]
 }

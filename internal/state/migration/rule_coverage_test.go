@@ -22,6 +22,10 @@ func TestSomeFixtureDependsOnEachRule(t *testing.T) {
 			if rule == migration.MaxAccessIsEnforced && format == migration.Format4 {
 				continue
 			}
+			// A fixture records no checks, and this rule changes nothing else. TestStoredConditionChangesWithTheClusterFormat covers it.
+			if rule == migration.ConditionsCoerceValues {
+				continue
+			}
 			if migration.IsAtBoundary(rule, format) && findDependentFixture(t, fixtures, rule, format) == nil {
 				t.Errorf("no fixture depends on %s; write a unit test of the rule, and run testdata/generate %d", rule, format)
 			}

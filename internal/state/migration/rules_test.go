@@ -97,6 +97,10 @@ var ruleExamples = []struct {
 		f.ExpectWrite("admin", f.NewSuspension("alice"), statetest.Succeeded)
 		return getReasonAtPosition(f, model.MaxPosition/2+1, f.NewReinstatement("alice"))
 	}, statetest.Succeeded, apierror.Overloaded},
+	{migration.ExpansionsReservePositions, func(f *statetest.Fixture) string {
+		f.ExpectWrite("admin", f.NewSuspension("alice"), statetest.Succeeded)
+		return getReasonAtPosition(f, model.MaxPosition/4+1, f.NewReinstatement("alice"))
+	}, statetest.Succeeded, apierror.Overloaded},
 	{migration.EntitlementUpdatesUseBudget, func(f *statetest.Fixture) string {
 		id := f.RunWrite("admin", `create_entitlement {entitlement {%s actions: "read"}}`, reviewedEntitlement).Entitlement.EntitlementId
 		update := f.ParseWrite(`update_entitlement {entitlement {entitlement_id: %q %s actions: "list"}}`, id, reviewedEntitlement)

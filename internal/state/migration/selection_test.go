@@ -45,10 +45,7 @@ func TestSelectFixtures(t *testing.T) {
 			}
 			return err != nil
 		})
-		var selected []*fixture
-		if _, err := os.Stat(getArchivePath(format)); err == nil {
-			selected = getFixtures(t, format)
-		}
+		selected := slices.Clone(getFixtures(t, format))
 		previousCount := len(selected)
 		for earlier := format; earlier >= migration.Format1; earlier-- {
 			for _, rule := range migration.ListRules() {
@@ -63,12 +60,15 @@ func TestSelectFixtures(t *testing.T) {
 				}
 			}
 		}
-		if format == lastReleasedFormat {
+		if format == migration.LatestFormat {
 			selected = addNewBehaviors(t, listFixtures(t, format-1, format-1), selected, candidates)
 		}
 		t.Logf("added %d of %d candidates to %d fixtures", len(selected)-previousCount, len(candidates), previousCount)
-		if len(selected) > previousCount {
-			writeArchive(t, getArchivePath(format), selected)
+		if archived := selected[previousCount:]; len(archived) > 0 {
+			if _, err := os.Stat(getArchivePath(format)); err == nil {
+				archived = append(loadFixtures(t, readArchive(t, getArchivePath(format))), archived...)
+			}
+			writeArchive(t, getArchivePath(format), archived)
 		}
 	})
 }
