@@ -48,7 +48,7 @@ func (b *batchClock) recordDecision(decision Decision, sentAt, receivedAt time.D
 	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if b.clock.latest.IsZero() || receivedAt-sentAt < b.minDuration {
+	if b.clock.tightest.latest.IsZero() || receivedAt-sentAt < b.minDuration {
 		b.minDuration = receivedAt - sentAt
 	}
 	b.clock.observeInterval(decision.Earliest, decision.Latest, sentAt, receivedAt)

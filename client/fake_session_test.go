@@ -16,6 +16,8 @@ type fakeAccess struct {
 	expiries atomic.Pointer[[]time.Time]
 	// clockOffset is added to the cluster's time, as after a freeze of the client's machine.
 	clockOffset atomic.Int64
+	// coveredStep is added to the upper bound of a confirmation, as after a step ahead of the witnesses.
+	coveredStep atomic.Int64
 }
 
 func (a *fakeAccess) setExpiries(expiries ...time.Time) { a.expiries.Store(&expiries) }
@@ -90,7 +92,8 @@ func (s *fakeSessionService) SessionStream(stream pb.SessionService_SessionStrea
 func (s *fakeSessionService) answerRequest(request *pb.SessionStreamRequest, access *fakeAccess, ids map[uint64]bool,
 ) *pb.SessionStreamResponse {
 	now := timestamppb.New(access.getTime())
-	response := &pb.SessionStreamResponse{Confirmation: &pb.Interval{Earliest: now, Latest: now}}
+	latest := timestamppb.New(now.AsTime().Add(time.Duration(access.coveredStep.Load())))
+	response := &pb.SessionStreamResponse{Confirmation: &pb.Interval{Earliest: now, Latest: latest}}
 	for _, id := range request.GetRemovedIds() {
 		delete(ids, id)
 	}

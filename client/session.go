@@ -111,7 +111,7 @@ func (c *Client) getNearExpiryLead() time.Duration {
 
 // getExpiryLead returns how long a session can run on allow alone, whose check was sent at sentAt.
 func (c *Client) getExpiryLead(allow Decision, sentAt time.Duration) time.Duration {
-	clock := clusterClock{sentAt: sentAt, latest: allow.Latest}
+	clock := clockObservation{sentAt: sentAt, latest: allow.Latest}
 	return clock.convertTime(allow.ExpiresAt) - readClock() - c.config.SessionExpiryMargin
 }
 

@@ -237,6 +237,22 @@ func TestSessionEndsEarlierAfterTheClientsClockHasStoodStill(t *testing.T) {
 	})
 }
 
+func TestSessionEndsByTheUpperBoundOfACoveredStep(t *testing.T) {
+	const step = 4 * time.Second
+	for isUndone, expectedExpiry := range map[bool]time.Duration{false: 10*time.Second - step, true: 10 * time.Second} {
+		runSessionTest(t, func(f *sessionFixture) {
+			f.setGrants(10 * time.Second)
+			session := f.startSession()
+			f.sleepUntil(2 * time.Second)
+			f.coveredStep.Store(int64(step))
+			if f.sleepUntil(4 * time.Second); isUndone {
+				f.coveredStep.Store(0)
+			}
+			f.requireExpiry(session, "EXPIRED", expectedExpiry)
+		})
+	}
+}
+
 var lastMoments = []time.Duration{0, time.Millisecond, 30 * time.Millisecond, 90 * time.Millisecond, 200 * time.Millisecond}
 
 func TestSessionThatStartsJustBeforeATakeoverContinues(t *testing.T) {
