@@ -7,12 +7,12 @@ import (
 	"polaris.example/grantd/internal/protocol/clock"
 )
 
-// tickBaseline saves the baseline periodically, and at once after a restart of the witness has invalidated the saved one.
+// tickBaseline saves the baseline periodically, and at once after a change of hasFrozen or a restart of the witness.
 func (k *timekeeper) tickBaseline(tick clock.Ticks) {
 	boot := k.environment.GetWitnessBoot()
 	k.tracker.LoadBaseline(boot)
 	k.tracker.Tick(k.environment.ReadClocks())
-	if tick%compactionInterval == 0 || k.baselineBootID != 0 && boot.ID != k.baselineBootID {
+	if tick%compactionInterval == 0 || k.hasFrozen != k.hasSavedFreeze || k.baselineBootID != 0 && boot.ID != k.baselineBootID {
 		k.startBaselineSave(boot)
 	}
 }
@@ -24,7 +24,7 @@ func (k *timekeeper) startBaselineSave(boot clock.WitnessBoot) {
 		return
 	}
 	saved.FreezeDetected = k.hasFrozen
-	k.isSavingBaseline = true
+	k.isSavingBaseline, k.hasSavedFreeze = true, k.hasFrozen
 	if saved.BootId == boot.ID {
 		k.baselineBootID = boot.ID
 	}

@@ -1,9 +1,9 @@
 package protocol
 
 // detectFreeze ends the trust in a declaration that the machine never freezes, until the witnesses refute the
-// finding or the replica runs under MayFreeze. Nothing refutes the finding of an earlier process.
+// finding or the replica runs under MayFreeze. Nothing refutes a finding from before a reboot.
 func (k *timekeeper) detectFreeze() {
-	if k.config.MayFreeze || k.tracker.HasSavedFreeze() {
+	if k.config.MayFreeze {
 		return
 	}
 	hasFrozen := k.tracker.DetectFreeze(k.links.HasFrozen(), k.environment.ReadClocks())

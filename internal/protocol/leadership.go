@@ -54,7 +54,7 @@ func (l *leadership) evaluateHandover() {
 		return
 	}
 	leader := election.LeaderState{
-		IsStopping: l.node.stopping, HasClock: l.node.clocks.getClockFailure() == nil, HasQuorum: l.member.hasQuorum(),
+		IsStopping: l.node.stopping, HasClock: l.hasClockForWrites(), HasQuorum: l.member.hasQuorum(),
 		IsSlow: l.member.leases.IsSlow(), ReleasedIndex: l.member.leases.GetReleasedIndex(),
 	}
 	// The acknowledgement of a distant voter can arrive after the release.

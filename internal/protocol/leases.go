@@ -122,6 +122,7 @@ func (m *raftMember) sendRound(recipients membership.Values) {
 		OutsideConnectedMajority: !cluster.IsInConnectedMajority(),
 		RelayRaftId:              m.selectRelay(),
 	})
+	n.environment.ProbeWitness(n.sentRound)
 }
 
 func (m *raftMember) handleLeaseRequest(from exchange.Identity, request *wire.LeaseRequest) {

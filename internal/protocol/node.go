@@ -244,6 +244,10 @@ func (n *Node) requestWakeup(now, at time.Duration) {
 
 // ObservePoll records the result of polling the local witness.
 func (n *Node) ObservePoll(poll clock.Poll) {
+	if poll.IsProbe {
+		n.clocks.observeProbe(poll)
+		return
+	}
 	// A new boot can mean that the machine was resumed from a memory image.
 	if poll.BootID != n.clocks.witnessBootID && n.member != nil {
 		n.member.leases.ReturnLeases()

@@ -33,6 +33,8 @@ type timekeeper struct {
 	polledAt clock.Ticks
 	// hasFrozen is true once the voters have shown a freeze that Config.MayFreeze denies.
 	hasFrozen bool
+	// hasSavedFreeze is hasFrozen in the baseline that this process last saved.
+	hasSavedFreeze bool
 	// stepRecoverySubject is the recovery subject in the status while the tracker has an unconfirmed step.
 	stepRecoverySubject string
 	// isSavingBaseline is true while that task runs.
@@ -73,6 +75,11 @@ func (k *timekeeper) observePoll(poll clock.Poll, tick clock.Ticks, sentRound ui
 	}
 	k.tracker.ObserveLocal(poll, k.floor)
 	k.updateWitnessAhead(sentRound)
+	k.estimate = nil
+}
+
+func (k *timekeeper) observeProbe(poll clock.Poll) {
+	k.tracker.ObserveLocal(poll, k.floor)
 	k.estimate = nil
 }
 

@@ -5,12 +5,24 @@ import (
 
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/writekind"
+	"polaris.example/grantd/internal/protocol/clock"
 	"polaris.example/grantd/internal/protocol/sequencer"
 	"polaris.example/grantd/internal/wire"
 )
 
 // A freeze makes both bounds of the leader's interval too low. The lower bound is then still a bound, so an entry is
 // right once its upper bound is at least a true time after its writes arrived. A lease round or a confirmation supplies one.
+
+// witnessSilenceTimeout exceeds two polls of the witness.
+const witnessSilenceTimeout = 250 / clock.MillisecondsPerTick
+
+// hasClockForWrites is false as soon as writes wait for a silent witness to answer a probe,
+// so that the handover need not wait for stale evidence.
+func (l *leadership) hasClockForWrites() bool {
+	n := l.node
+	awaitsProbe := n.clocks.mayFreeze() && n.tick-n.clocks.polledAt >= witnessSilenceTimeout && !n.environment.GetConfirmation().HasConfirmers
+	return !awaitsProbe && n.clocks.getClockFailure() == nil
+}
 
 // requestEvidence starts the round that proposal needs, and returns the first rounds after its arrival.
 func (l *leadership) requestEvidence(proposal *wire.Proposal) sequencer.Rounds {
@@ -37,8 +49,11 @@ func (l *leadership) updateEvidenceRounds() (minRound uint64, confirmedTime mode
 	}
 	estimate, confirmed := n.clocks.getEstimate(), n.environment.GetConfirmation()
 	rounds, confirmedTime := sequencer.Rounds{Lease: estimate.GetRound()}, model.MinTime
-	if !confirmed.IsRefusal() && confirmed.IsNearEstimate(estimate, n.environment.ReadClocks(), n.summary.Floor) {
+	now := n.environment.ReadClocks()
+	if !confirmed.IsRefusal() && confirmed.IsNearEstimate(estimate, now, n.summary.Floor) {
 		rounds.Confirmation, confirmedTime = confirmed.Round, confirmed.Interval.Latest
+	} else if own, failure := estimate.GetInterval(now, 0, n.summary.Floor); failure == nil && confirmed.IsAheadOf(own) {
+		confirmedTime = confirmed.Interval.Latest
 	}
 	l.sequencer.SetEvidenceRounds(rounds)
 	return rounds.Lease, confirmedTime

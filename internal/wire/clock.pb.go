@@ -332,8 +332,10 @@ type SavedBaseline struct {
 	// The bounds of true time less the witnesses' time after a step that several voters have seen. Both are 0 without one.
 	MinStepOffsetNanos int64 `protobuf:"zigzag64,9,opt,name=min_step_offset_nanos,json=minStepOffsetNanos,proto3" json:"min_step_offset_nanos,omitempty"`
 	MaxStepOffsetNanos int64 `protobuf:"zigzag64,10,opt,name=max_step_offset_nanos,json=maxStepOffsetNanos,proto3" json:"max_step_offset_nanos,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// With freeze_detected, the baseline from before that finding, continued to the same time. Unset if nothing can refute the finding.
+	SuspectedBaseline *Baseline `protobuf:"bytes,11,opt,name=suspected_baseline,json=suspectedBaseline,proto3" json:"suspected_baseline,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *SavedBaseline) Reset() {
@@ -429,6 +431,13 @@ func (x *SavedBaseline) GetMaxStepOffsetNanos() int64 {
 	return 0
 }
 
+func (x *SavedBaseline) GetSuspectedBaseline() *Baseline {
+	if x != nil {
+		return x.SuspectedBaseline
+	}
+	return nil
+}
+
 var File_grantd_wire_v1_clock_proto protoreflect.FileDescriptor
 
 const file_grantd_wire_v1_clock_proto_rawDesc = "" +
@@ -456,7 +465,7 @@ const file_grantd_wire_v1_clock_proto_rawDesc = "" +
 	"\bBaseline\x12.\n" +
 	"\x13earliest_unix_nanos\x18\x01 \x01(\x10R\x11earliestUnixNanos\x12*\n" +
 	"\x11latest_unix_nanos\x18\x02 \x01(\x10R\x0flatestUnixNanos\x12 \n" +
-	"\vprovisional\x18\x03 \x01(\bR\vprovisional\"\x81\x03\n" +
+	"\vprovisional\x18\x03 \x01(\bR\vprovisional\"\xca\x03\n" +
 	"\rSavedBaseline\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12#\n" +
 	"\rcounter_nanos\x18\x02 \x01(\x03R\fcounterNanos\x124\n" +
@@ -468,7 +477,8 @@ const file_grantd_wire_v1_clock_proto_rawDesc = "" +
 	"\x0ffreeze_detected\x18\a \x01(\bR\x0efreezeDetected\x121\n" +
 	"\x15min_step_offset_nanos\x18\t \x01(\x12R\x12minStepOffsetNanos\x121\n" +
 	"\x15max_step_offset_nanos\x18\n" +
-	" \x01(\x12R\x12maxStepOffsetNanosJ\x04\b\b\x10\tB&Z$polaris.example/grantd/internal/wireb\x06proto3"
+	" \x01(\x12R\x12maxStepOffsetNanos\x12G\n" +
+	"\x12suspected_baseline\x18\v \x01(\v2\x18.grantd.wire.v1.BaselineR\x11suspectedBaselineJ\x04\b\b\x10\tB&Z$polaris.example/grantd/internal/wireb\x06proto3"
 
 var (
 	file_grantd_wire_v1_clock_proto_rawDescOnce sync.Once
@@ -494,11 +504,12 @@ var file_grantd_wire_v1_clock_proto_depIdxs = []int32{
 	0, // 0: grantd.wire.v1.Evidence.observation:type_name -> grantd.wire.v1.Observation
 	1, // 1: grantd.wire.v1.ClockRecord.evidence:type_name -> grantd.wire.v1.Evidence
 	3, // 2: grantd.wire.v1.SavedBaseline.baseline:type_name -> grantd.wire.v1.Baseline
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	3, // 3: grantd.wire.v1.SavedBaseline.suspected_baseline:type_name -> grantd.wire.v1.Baseline
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_grantd_wire_v1_clock_proto_init() }

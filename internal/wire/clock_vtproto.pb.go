@@ -303,6 +303,16 @@ func (m *SavedBaseline) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SuspectedBaseline != nil {
+		size, err := m.SuspectedBaseline.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x5a
+	}
 	if m.MaxStepOffsetNanos != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(m.MaxStepOffsetNanos)<<1)^uint64((m.MaxStepOffsetNanos>>63))))
 		i--
@@ -507,6 +517,10 @@ func (m *SavedBaseline) SizeVT() (n int) {
 	}
 	if m.MaxStepOffsetNanos != 0 {
 		n += 1 + protohelpers.SizeOfZigzag(uint64(m.MaxStepOffsetNanos))
+	}
+	if m.SuspectedBaseline != nil {
+		l = m.SuspectedBaseline.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1299,6 +1313,42 @@ func (m *SavedBaseline) UnmarshalVT(dAtA []byte) error {
 			}
 			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
 			m.MaxStepOffsetNanos = int64(v)
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SuspectedBaseline", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.SuspectedBaseline == nil {
+				m.SuspectedBaseline = &Baseline{}
+			}
+			if err := m.SuspectedBaseline.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -13,8 +13,8 @@ The target was 100,000 seeds on the final code. **It is missed: 8,880 ran there*
 | The same | 5,760 | All but the distant ones | Seed 44,003,684 of `TestStepSeeds`, below |
 | The same | 40 | Sites up to 400 ms apart | Both batches of 20 had a failure, such as a check that was refused with `LAGGING` |
 
-**Open:** in seed 44,003,684 of `TestStepSeeds`, which steps three to five witnesses, the time floor of an entry was 74 ms ahead of true time. That many wrong witnesses are outside the fault model,
-but the test requires a right floor nevertheless. It was found last, and its cause was not examined.
+In seed 44,003,684 of `TestStepSeeds`, which steps three to five witnesses, the time floor of an entry was 74 ms ahead of true time. That many wrong witnesses are outside the fault model,
+but the test requires a right floor nevertheless. It was [fixed](../bugs/drifting-witness-moves-covered-baseline.md) after version 0.5.0.
 
 Of the other failures, only the wrong interval could have given a wrong answer, and it is fixed. Seeds 2,042,003,002, 2,042,004,134, 2,042,004,708 (with `-confirmers`) and 6,042,008,416 still fail on the final protocol.
 The last has six voters and a 3 s interval that contains true time, after freezes and restores. It resembles [the open bug](../bugs/interval-exceeds-uncertainty-limit.md), and its cause was not examined.

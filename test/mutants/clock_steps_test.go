@@ -104,7 +104,7 @@ var clockStepMutants = []mutant{
 	},
 	{
 		name:            "the drift bound ends a covered step",
-		edits:           []edit{{baselineFile, "t.narrowByCoveredStep(witnessed, now)", ""}},
+		edits:           []edit{{baselineFile, "t.narrowByCoveredStep(estimate.quorumHull, now)", ""}},
 		scenario:        "TestSmallStepStaysCoveredBeyondTheDriftBound",
 		expectedFailure: wrongTimeAdmitted,
 	},
@@ -164,7 +164,7 @@ var clockStepMutants = []mutant{
 	{
 		name:            "a voter's baseline corrects no evidence",
 		edits:           []edit{{baselineFile, "v.origin.baseline; other.isSet", "v.origin.baseline; false"}},
-		scenario:        "TestEvidenceOfFrozenVotersConfirmsNoWrongWitness",
+		scenario:        "TestBaselineOfARunningVoterCorrectsTwoWrongWitnesses",
 		expectedFailure: `does not contain true time`,
 	},
 	{

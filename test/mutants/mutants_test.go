@@ -56,6 +56,7 @@ var mutants = slices.Concat(
 	confirmationMutants,
 	clockMutants,
 	clockStepMutants,
+	manyClockFaultMutants,
 	freezeMutants,
 	imageMutants,
 	syncLeaseMutants,

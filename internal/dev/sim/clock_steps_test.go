@@ -13,15 +13,9 @@ import (
 
 // freezeMachines pauses machines and stops both of their timebases for duration. Their witnesses are right afterwards.
 func (s scenario) freezeMachines(machines []*machine, duration time.Duration) {
-	for _, m := range machines {
-		m.clockFaulty, m.process.paused = true, true
-		m.stopTimebases()
-	}
+	stopMachines(machines)
 	s.runFor(duration)
-	for _, m := range machines {
-		m.startTimebases()
-		m.process.resumeExecution()
-	}
+	resumeMachines(machines)
 	// The evidence from before the freeze dies.
 	s.runFor(evidenceLifetime)
 	for _, m := range machines {
@@ -138,4 +132,60 @@ func TestOnlyAnAcceptedTimeEndsALongFreezeOfAllMachines(t *testing.T) {
 	s.requireReady(s.machines...)
 	s.runFor(time.Second)
 	s.expectReasonAt(s.machines, pb.Reason_EXPIRED)
+}
+
+func TestStepOfSomeSitesWitnessesStopsNoService(t *testing.T) {
+	for _, test := range []struct{ voterCount, steppedCount int }{{5, 3}, {6, 3}, {6, 4}} {
+		for _, step := range []time.Duration{-time.Second, time.Second} {
+			t.Run(fmt.Sprint(test.steppedCount, " of ", test.voterCount, " by ", step), func(t *testing.T) {
+				s := newScenario(t, Options{Seed: 1, VoterCount: test.voterCount})
+				s.allowCoveredStep(step)
+				stepped := s.getMachines("a1", "a2", "c1", "b1")[:test.steppedCount]
+				setWitnessFaults(stepped, witness.Fault{Offset: step})
+				s.runFor(failoverTimeout)
+				s.verifyService(stepped)
+				s.acceptTrueTime(stepped[0])
+				s.runFor(failoverTimeout)
+				s.verifyService(stepped)
+				s.setAllWitnessFaults(witness.Fault{})
+				s.runFor(evidenceLifetime)
+				s.requireNarrowIntervals()
+			})
+		}
+	}
+}
+
+// The freeze of all machines looks like a step, and the witnesses of two voters stay behind.
+func TestAcceptedTimeEndsAStepOfThreeWitnesses(t *testing.T) {
+	const freezeDuration = time.Second
+	s := newScenario(t, Options{Seed: 1, MayFreeze: true})
+	setWitnessFaults(s.machines[3:], witness.Fault{Mode: witness.ModeSilent})
+	s.freezeMachines(s.machines, freezeDuration)
+	setWitnessFaults(s.machines[3:], witness.Fault{Offset: -freezeDuration})
+	s.runFor(failoverTimeout)
+	s.acceptTrueTime(s.machines[0])
+	s.runFor(failoverTimeout)
+	for _, m := range s.machines[:3] {
+		interval := m.getStatus().GetInterval()
+		if width := interval.GetLatest().AsTime().Sub(interval.GetEarliest().AsTime()); !m.isReady() || width > maxUncertainty {
+			t.Errorf("the interval of %s has the width %v, and its error is %v", m.name, width, m.getStatus().GetError())
+		}
+	}
+}
+
+// The witness of b2 follows its fast counter toward the stepped time and beyond, so it seems to keep its offset from the baseline.
+func TestWitnessThatDriftsWithItsCounterMovesNoCoveredBaseline(t *testing.T) {
+	for _, step := range []time.Duration{300 * time.Millisecond, 1500 * time.Millisecond} {
+		for _, driftPPM := range []float64{1e6, 2e6} {
+			t.Run(fmt.Sprint(driftPPM, " ppm toward ", step), func(t *testing.T) {
+				s := newScenario(t, Options{Seed: 1})
+				s.allowCoveredStep(14 * time.Second)
+				setWitnessFaults(s.getMachines("a1", "b2", "c1"), witness.Fault{Offset: step})
+				s.runFor(2 * time.Second)
+				s.getMachine("b2").setWitnessFault(witness.Fault{DriftPPM: driftPPM})
+				s.streamChecks(s.machines, 3*time.Second, ignoreCheck, modeUnary)
+				s.runFor(3 * time.Second)
+			})
+		}
+	}
 }

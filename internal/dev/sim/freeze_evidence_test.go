@@ -42,6 +42,25 @@ func TestOneConfirmationCoversAStepWhileASiteIsDown(t *testing.T) {
 }
 
 func TestWitnessesRefuteAFreezeThatTwoFastVotersFeign(t *testing.T) {
+	verifyFeignedFreezeEnds(t, func(scenario, *machine) {})
+}
+
+func TestWitnessesRefuteAFeignedFreezeAfterARestart(t *testing.T) {
+	for _, outageDuration := range []time.Duration{0, 5 * time.Second} {
+		verifyFeignedFreezeEnds(t, func(s scenario, c1 *machine) {
+			s.setAllWitnessFaults(witness.Fault{Mode: witness.ModeSilent})
+			s.runFor(100*time.Millisecond + outageDuration)
+			restartReplicas([]*machine{c1})
+			if s.runFor(100 * time.Millisecond); !c1.getStatus().GetFreezeDetected() {
+				t.Fatal("the restart lost the finding")
+			}
+			s.setAllWitnessFaults(witness.Fault{})
+		})
+	}
+}
+
+// verifyFeignedFreezeEnds calls afterFinding once two fast voters have feigned a freeze of c1.
+func verifyFeignedFreezeEnds(t *testing.T, afterFinding func(s scenario, c1 *machine)) {
 	s := newScenario(t, Options{Seed: 1})
 	c1, fast := s.getMachine("c1"), s.getMachines("a1", "a2")
 	for _, m := range fast {
@@ -54,6 +73,7 @@ func TestWitnessesRefuteAFreezeThatTwoFastVotersFeign(t *testing.T) {
 	if !s.runUntil(failoverTimeout, func() bool { return c1.getStatus().GetFreezeDetected() }) {
 		t.Fatal("the fast voters feigned no freeze of c1")
 	}
+	afterFinding(s, c1)
 	s.runFor(failoverTimeout)
 	for range 20 {
 		if s.runFor(100 * time.Millisecond); c1.getStatus().GetFreezeDetected() {

@@ -59,6 +59,21 @@ func TestEvidenceOfFrozenVotersConfirmsNoWrongWitness(t *testing.T) {
 	}
 }
 
+// b1 probes its own wrong witness, b2 forwards an observation from before the freeze, and only the baseline of c1 shows the time.
+func TestBaselineOfARunningVoterCorrectsTwoWrongWitnesses(t *testing.T) {
+	const duration = 300 * time.Millisecond
+	s := newScenario(t, Options{Seed: 1, MayFreeze: true})
+	s.stopVoters("a1", "a2")
+	frozen := s.getMachines("b1", "b2")
+	setWitnessFaults(frozen, witness.Fault{Mode: witness.ModeSilent})
+	s.getMachine("c1").setWitnessFault(witness.Fault{Offset: -duration})
+	s.scheduleEvent(duration, func() {
+		frozen[0].setWitnessFault(witness.Fault{Offset: -duration})
+		s.streamChecks(frozen[:1], time.Second, ignoreCheck, modeQuorum)
+	})
+	s.freezeMachines(frozen, duration)
+}
+
 // Only the host clock and the timer of c1 measure the freeze.
 func TestFrozenVotersAndASlowCounterHideNoTime(t *testing.T) {
 	const duration = 3500 * time.Millisecond

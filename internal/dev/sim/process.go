@@ -36,6 +36,9 @@ type process struct {
 	links      savedLinks
 	exitNotice *wire.ExitNotice
 	nonceCount uint64
+	// probeRound is the latest argument of ProbeWitness. isProbeDue is true until the event that passed it ends.
+	probeRound uint64
+	isProbeDue bool
 
 	// While paused, events wait in backlog.
 	paused  bool
@@ -130,6 +133,7 @@ func (m *machine) startProcess() {
 	p.runPeriodically(protocol.TickInterval, p.node.Tick)
 	p.runPeriodically(pollInterval, func() {
 		if poll := m.pollWitness(); poll.Observation != nil {
+			poll.Round = p.probeRound
 			p.node.ObservePoll(poll)
 		}
 	})
@@ -156,6 +160,7 @@ func (p *process) postEvent(event func()) {
 		event()
 		if p.isAlive() {
 			p.node.Flush()
+			p.deliverProbes()
 			p.observeView()
 		}
 	}

@@ -102,12 +102,32 @@ func (m *machine) pollWitness() clock.Poll {
 	if m.witness.holdover != nil {
 		return clock.Poll{}
 	}
-	c, now := m.cluster, m.readClocks()
-	nonce := binary.BigEndian.AppendUint64(nil, c.random.Uint64())
-	center := c.getTrueTime().Add(c.drawDuration(-witnessUncertainty, witnessUncertainty) / 2)
-	source := model.Interval{Earliest: center.Add(-witnessUncertainty), Latest: center.Add(witnessUncertainty)}
-	return clock.Poll{
-		Nonce: nonce, BootID: m.witness.bootID, SentAt: now, ReceivedAt: now,
-		Observation: m.witness.device.Observe(nonce, m.getUptime(), source),
+	c := m.cluster
+	nonce := c.random.Uint64()
+	return m.requestObservation(nonce, c.getTrueTime().Add(c.drawDuration(-witnessUncertainty, witnessUncertainty)/2), witnessUncertainty)
+}
+
+// requestObservation is pollWitness with a time source that reports center, give or take uncertainty.
+func (m *machine) requestObservation(nonce uint64, center model.Time, uncertainty time.Duration) clock.Poll {
+	now := m.readClocks()
+	poll := clock.Poll{Nonce: binary.BigEndian.AppendUint64(nil, nonce), BootID: m.witness.bootID, SentAt: now, ReceivedAt: now}
+	if m.witness.holdover == nil {
+		source := model.Interval{Earliest: center.Add(-uncertainty), Latest: center.Add(uncertainty)}
+		poll.Observation = m.witness.device.Observe(poll.Nonce, m.getUptime(), source)
+	}
+	return poll
+}
+
+func (p *process) ProbeWitness(round uint64) { p.probeRound, p.isProbeDue = round, true }
+
+// deliverProbes answers a probe without delay, like a periodic poll. It draws no random number, so the probes shift no fault of a seed.
+func (p *process) deliverProbes() {
+	for p.isProbeDue && p.isAlive() {
+		p.isProbeDue = false
+		poll := p.requestObservation(p.probeRound, p.cluster.getTrueTime(), witnessUncertainty/4)
+		if poll.Round, poll.IsProbe = p.probeRound, true; poll.Observation != nil {
+			p.node.ObservePoll(poll)
+			p.node.Flush()
+		}
 	}
 }

@@ -2,11 +2,31 @@ package check
 
 import (
 	"slices"
+	"time"
 
 	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/protocol/check/freshness"
 	"polaris.example/grantd/internal/protocol/clock"
 	"polaris.example/grantd/internal/protocol/confirmation"
 )
+
+var errBehindConfirmer = apierror.New(apierror.ClockDisagreement, "the decision interval ends before that of a confirmer begins")
+
+// getInterval returns the decision interval at now for a call with a proof of kind, unless a confirmation that the proof omits refutes it.
+func (a *arrival) getInterval(
+	estimate *clock.Estimate,
+	kind freshness.ProofKind,
+	now clock.Reading,
+	unobserved time.Duration,
+	floor model.Time,
+) (model.Interval, *apierror.Error) {
+	interval, failure := estimate.GetInterval(now, unobserved, floor)
+	if failure == nil && kind != freshness.Confirmation && a.confirmation.IsAheadOf(interval) {
+		return model.Interval{}, errBehindConfirmer
+	}
+	return interval, failure
+}
 
 // ConfirmRequest returns this replica's reply to another replica's request, which must have arrived before the call.
 func (c *Checker) ConfirmRequest() confirmation.Reply {

@@ -82,7 +82,7 @@ func (v *View) getProof(batch *Batch, now clock.Reading) (freshness.Proof, *apie
 	if kind == freshness.NoProof {
 		return freshness.Proof{}, nil
 	}
-	interval, failure := v.Estimate.GetInterval(now, unobserved, v.Floor)
+	interval, failure := batch.Wait.arrival.getInterval(v.Estimate, kind, now, unobserved, v.Floor)
 	// After a freeze, a narrowed interval bounds only the time at which the caller sent the check.
 	present := interval
 	switch {

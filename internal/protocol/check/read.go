@@ -59,7 +59,7 @@ func (r *Read) executeQuery(view *View, kind freshness.ProofKind, now clock.Read
 	}
 	defer reader.Close()
 	summary := reader.GetSummary()
-	interval, failure := view.Estimate.GetInterval(now, 0, summary.Floor)
+	interval, failure := r.Wait.arrival.getInterval(view.Estimate, kind, now, 0, summary.Floor)
 	if failure == nil && view.ClockFailure == nil {
 		if kind == freshness.Confirmation {
 			interval = r.Wait.arrival.confirmation.CoverInterval(interval, summary.Floor)

@@ -11,7 +11,7 @@ import (
 // against a step of many witnesses at once, such as a bad upstream server causes.
 //
 // The invariant: no witness moves a baseline, and every decision interval overlaps or covers it. Witnesses
-// only narrow it. It moves by an admin's acceptance (acceptance.go), or to other voters' baselines (voter_baselines.go).
+// only narrow it. It moves by an admin's acceptance (acceptance.go), or by other voters' timebases (voter_baselines.go, short_freeze.go).
 
 // maxCoveredWidth bounds a decision interval that covers a step. The drift bound doubles a step before the baseline reaches it.
 const maxCoveredWidth = 2 * (maxForwardStep + maxBackwardStep)
@@ -40,7 +40,7 @@ func getOffset(interval, reference model.Interval) time.Duration {
 // coverBaseline widens estimate after an admitted step, so that it is right if either the witnesses or the timebases are.
 // needsSteppedVoters says that the quorum interval depends on such witnesses, whatever their time.
 func (t *Tracker) coverBaseline(estimate *Estimate, local model.Interval, needsSteppedVoters bool) {
-	now, witnessed := estimate.reading, estimate.witnessed
+	now, witnessed := estimate.reading, estimate.quorumHull
 	// Otherwise a fast timebase would hide the step until a third voter has replied.
 	expected := t.lowerUpperBound(t.baseline.getInterval(now), narrowingVoterCount, now)
 	hasCommonStep := needsSteppedVoters || t.hasCommonStep(witnessed, expected, now)
@@ -48,23 +48,25 @@ func (t *Tracker) coverBaseline(estimate *Estimate, local model.Interval, needsS
 		return
 	}
 	estimate.hasStep = true
-	estimate.hull = model.Interval{
-		Earliest: min(witnessed.Earliest, expected.Earliest),
-		Latest:   max(witnessed.Latest, expected.Latest.Add(t.maxWitnessLead)),
-	}
-	estimate.maxUncertainty += max(0, min(estimate.hull.GetWidth(), maxCoveredWidth)-witnessed.GetWidth())
+	estimate.coverInterval(expected.Advance(0, t.maxWitnessLead), t.config.MaxUncertainty)
+}
+
+// coverInterval widens e to contain interval. maxUncertainty then bounds only the width of e.quorumHull.
+func (e *Estimate) coverInterval(interval model.Interval, maxUncertainty time.Duration) {
+	e.hull = joinIntervals(e.hull, interval)
+	e.maxUncertainty = maxUncertainty + max(0, min(e.hull.GetWidth(), maxCoveredWidth)-e.quorumHull.GetWidth())
 }
 
 // countSteppedVoters returns the number of other voters whose witness overlaps witnessed, and contradicts their own
 // baseline. No fault of a local timebase changes that.
 func (t *Tracker) countSteppedVoters(witnessed model.Interval, now Reading) int {
-	return t.countVoters(func(voter *source) bool {
-		if !voter.hasStep {
-			return false
-		}
-		latest := voter.latest.advanceTo(now)
-		return latest.isLive() && latest.getInterval().Overlaps(witnessed)
-	})
+	return t.countVoters(func(voter *source) bool { return voter.hasStep && voter.hasLiveTimeIn(witnessed, now) })
+}
+
+// hasLiveTimeIn reports whether the evidence of s is live at now, and overlaps interval.
+func (s *source) hasLiveTimeIn(interval model.Interval, now Reading) bool {
+	latest := s.latest.advanceTo(now)
+	return latest.isLive() && latest.getInterval().Overlaps(interval)
 }
 
 // getCorrectedLatest returns the upper bound of v, plus the time by which the voter's witness is behind its own baseline.
@@ -85,21 +87,24 @@ func (v vote) getCorrectedLatest(now Reading) model.Time {
 func (t *Tracker) narrowBaseline(estimate *Estimate) {
 	now, witnessed := estimate.reading, estimate.witnessed
 	expected := t.baseline.getInterval(now)
-	t.isCoveringStep = estimate.hasStep && estimate.hull.GetWidth()-witnessed.GetWidth() > widthTolerance
+	t.isCoveringStep = estimate.hasStep && estimate.hull.GetWidth()-estimate.quorumHull.GetWidth() > widthTolerance
 	switch {
-	case !t.baseline.isSet || t.isAccepted(witnessed, now):
+	case !t.baseline.isSet || estimate.isAccepted:
 		t.acceptance, t.refusal, t.tickedTime = baseline{}, stepRefusal{}, 0
 	case estimate.hasStep:
 		t.maxWitnessLead = max(t.maxWitnessLead, estimate.localLatest.Sub(expected.Latest))
-		t.narrowByCoveredStep(witnessed, now)
+		t.narrowByCoveredStep(estimate.quorumHull, now)
 		return
 	default:
 		// A witness whose counter has just failed can be wrong by as much as that counter.
 		witnessed = intersectIntervals(witnessed.Advance(-t.timebaseError, t.timebaseError), expected)
 	}
-	t.baseline, t.maxWitnessLead = newBaseline(witnessed, now), 0
+	t.baseline, t.maxWitnessLead, t.narrowedWidth = newBaseline(witnessed, now), 0, witnessed.GetWidth()
 	t.coveredStep, t.commonStep, t.local.isProvisional = coveredStep{}, stepOffset{}, false
 }
+
+// minTickDuration is the least true duration of a tick. A time daemon can speed up the timer's clock by a tenth.
+const minTickDuration = TickInterval * 9 / 10
 
 // Tick must be called every TickInterval. A timer can be late but not early, so the ticks
 // advance the baseline's lower bound while a slow timebase holds it back.
@@ -109,7 +114,7 @@ func (t *Tracker) Tick(now Reading) {
 	}
 	t.updateIsolatedStep(now)
 	expected := t.baseline.getInterval(now)
-	t.tickedTime = min(max(t.tickedTime.Add(subtractDrift(TickInterval)), expected.Earliest), expected.Latest)
+	t.tickedTime = min(max(t.tickedTime.Add(minTickDuration), expected.Earliest), expected.Latest)
 	if earliest := t.tickedTime.Add(-maxTickLead); earliest > expected.Earliest {
 		t.baseline = newBaseline(model.Interval{Earliest: earliest, Latest: expected.Latest}, now)
 	}
@@ -120,10 +125,13 @@ func (t *Tracker) GetBaseline(now Reading) *wire.Baseline {
 	if !t.baseline.isSet {
 		return nil
 	}
-	interval := t.baseline.getInterval(now)
-	return &wire.Baseline{
-		EarliestUnixNanos: int64(interval.Earliest), LatestUnixNanos: int64(interval.Latest), Provisional: t.local.isProvisional,
-	}
+	message := encodeBaseline(t.baseline.getInterval(now))
+	message.Provisional = t.local.isProvisional
+	return message
+}
+
+func encodeBaseline(interval model.Interval) *wire.Baseline {
+	return &wire.Baseline{EarliestUnixNanos: int64(interval.Earliest), LatestUnixNanos: int64(interval.Latest)}
 }
 
 // decodeBaseline orders the bounds, which an earlier release can have exchanged.

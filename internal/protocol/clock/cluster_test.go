@@ -41,10 +41,19 @@ type testCluster struct {
 	floor       model.Time
 	pending     map[time.Duration][]func()
 	verifyCount int
+	// If isFullProtocol is true, the nodes also tick, exchange baselines and probe their witnesses, as replicas do.
+	isFullProtocol bool
+	// siteDelay, if set, replaces the random delay of a message between two sites. Two consecutive nodes share a site.
+	siteDelay time.Duration
+	// If isFloorFixed is true, no node appends a record.
+	isFloorFixed bool
+	// An answer of a witness is up to maxPollLatency old when the replica reads its clocks.
+	maxPollLatency time.Duration
 }
 
 type testNode struct {
 	name    string
+	site    int
 	tracker *clock.Tracker
 	device  *witness.Device
 	bootID  uint64
@@ -58,15 +67,21 @@ type testNode struct {
 	estimate       *clock.Estimate
 	// extraDelay is added to each message that the node receives.
 	extraDelay time.Duration
+	// Messages that arrive until queuesUntil wait, as in the socket of a frozen machine.
+	queuesUntil time.Duration
 }
 
 func newTestCluster(t testing.TB, seed uint64) *testCluster {
+	return newTestClusterWithVoters(t, seed, voterCount)
+}
+
+func newTestClusterWithVoters(t testing.TB, seed uint64, voterCount int) *testCluster {
 	c := &testCluster{t: t, random: rand.New(rand.NewPCG(seed, 0)), pending: map[time.Duration][]func(){}}
 	for index := range voterCount + 1 {
 		name := fmt.Sprint("node", index)
 		c.nodeList = append(c.nodeList, &pb.Node{Name: name, Voter: index < voterCount, WitnessKeys: [][]byte{[]byte(name)}})
 		// Every host clock has a drift within the bound.
-		node := &testNode{name: name, host: clock.LinearClock{Rate: 1 + (c.random.Float64()-0.5)*800e-6}}
+		node := &testNode{name: name, site: index / 2 % 3, host: clock.LinearClock{Rate: 1 + (c.random.Float64()-0.5)*800e-6}}
 		node.tracker = clock.NewTracker(clock.TrackerConfig{ClusterID: "test", Node: name, Verify: c.verifySignature})
 		c.restartWitness(node)
 		node.estimate = node.tracker.GetEstimate(c.readClocks(node), 0)
@@ -122,20 +137,38 @@ func (c *testCluster) freezeNode(node *testNode, duration time.Duration) {
 func (c *testCluster) newPoll(node *testNode) clock.Poll {
 	nonce := binary.BigEndian.AppendUint64(nil, c.random.Uint64())
 	earliest := c.getTrueTime().Add(-time.Duration(c.random.Int64N(int64(2 * time.Millisecond))))
+	var latency time.Duration
+	if c.maxPollLatency > 0 {
+		latency = time.Duration(c.random.Int64N(int64(c.maxPollLatency)))
+		earliest = earliest.Add(-latency)
+	}
 	observation := node.device.Observe(
 		nonce,
 		c.getMonotonic(node),
 		model.Interval{Earliest: earliest, Latest: earliest.Add(2 * time.Millisecond)},
 	)
 	now := c.readClocks(node)
-	return clock.Poll{Nonce: nonce, BootID: node.bootID, SentAt: now, ReceivedAt: now, Observation: observation}
+	sentAt := addElapsed(now, -latency)
+	return clock.Poll{Nonce: nonce, BootID: node.bootID, SentAt: sentAt, ReceivedAt: now, Observation: observation, Round: node.round}
 }
 
-// sendMessage runs deliver at receiver after 5 to 40 ms.
-func (c *testCluster) sendMessage(receiver *testNode, deliver func()) {
-	arrival := c.elapsed + receiver.extraDelay + time.Duration(1+c.random.IntN(8))*stepDuration
+// sendMessage runs deliver at receiver after 5 to 40 ms, unless siteDelay is set.
+func (c *testCluster) sendMessage(sender, receiver *testNode, deliver func()) {
+	delay := time.Duration(1+c.random.IntN(8)) * stepDuration
+	if c.siteDelay > 0 {
+		if delay = c.siteDelay; sender.site == receiver.site {
+			delay = stepDuration
+		}
+	}
+	arrival := c.elapsed + receiver.extraDelay + delay
+	c.scheduleDelivery(receiver, arrival, deliver)
+}
+
+func (c *testCluster) scheduleDelivery(receiver *testNode, arrival time.Duration, deliver func()) {
 	c.pending[arrival] = append(c.pending[arrival], func() {
-		if !receiver.isDown {
+		if c.elapsed <= receiver.queuesUntil {
+			c.scheduleDelivery(receiver, receiver.queuesUntil+stepDuration, deliver)
+		} else if !receiver.isDown {
 			deliver()
 		}
 	})
@@ -144,10 +177,18 @@ func (c *testCluster) sendMessage(receiver *testNode, deliver func()) {
 func (c *testCluster) sendRound(holder *testNode) {
 	holder.round++
 	round, sentAt := holder.round, c.readClocks(holder)
+	if c.isFullProtocol {
+		probe := c.newPoll(holder)
+		probe.IsProbe = true
+		holder.tracker.ObserveLocal(probe, c.floor)
+	}
 	for _, grantor := range c.nodes {
-		c.sendMessage(grantor, func() {
-			signed := grantor.tracker.GetLocalEvidence(c.readClocks(grantor))
-			c.sendMessage(holder, func() {
+		c.sendMessage(holder, grantor, func() {
+			signed, baseline := grantor.tracker.GetLocalEvidence(c.readClocks(grantor)), grantor.tracker.GetBaseline(c.readClocks(grantor))
+			c.sendMessage(grantor, holder, func() {
+				if c.isFullProtocol {
+					holder.tracker.ObserveBaseline(grantor.name, baseline, sentAt, c.readClocks(holder))
+				}
 				holder.tracker.ObserveRemote(grantor.name, signed, round, sentAt, c.readClocks(holder))
 				c.updateEstimate(holder)
 			})
@@ -162,7 +203,7 @@ func (c *testCluster) updateEstimate(node *testNode) {
 // appendRecord lets node act as the leader, falseticker or not, and asserts that the floor stays true.
 func (c *testCluster) appendRecord(node *testNode) {
 	record, err := node.tracker.NewRecord(c.readClocks(node), c.floor, 0)
-	if err != nil {
+	if err != nil || c.isFloorFixed {
 		return
 	}
 	interval, err := evidence.ValidateRecord(record, c.floor)
@@ -186,6 +227,9 @@ func (c *testCluster) runFor(duration time.Duration, afterStep func()) {
 				node.tracker.ObserveLocal(c.newPoll(node), c.floor)
 				c.updateEstimate(node)
 				c.appendRecord(node)
+			}
+			if !node.isDown && c.isFullProtocol && phase%clock.TickInterval == 0 {
+				node.tracker.Tick(c.readClocks(node))
 			}
 			if !node.isDown && phase%roundInterval == 0 {
 				c.sendRound(node)

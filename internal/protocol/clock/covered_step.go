@@ -35,6 +35,12 @@ type coveredStep struct {
 	offset      stepOffset
 	// isCommon is true once other voters have seen the step too. Any other is a freeze of this machine, which the drift bound may absorb.
 	isCommon bool
+	// timebaseError is how far the two local timebases have diverged beyond their drift bounds since offset was measured. The local
+	// witness can have moved that far with a faulty one, and taken the quorum interval with it, which continueWitnessTime
+	// does not see. pendingError is the part since the last estimate, which counts unless isWitnessTimeShared.
+	timebaseError, pendingError time.Duration
+	// isWitnessTimeShared is true if two other witnesses have shown witnessTime ever since the timebases last agreed.
+	isWitnessTimeShared bool
 }
 
 func newCoveredStep(expected, witnessed model.Interval, now Reading) coveredStep {
@@ -49,6 +55,22 @@ func newCoveredStep(expected, witnessed model.Interval, now Reading) coveredStep
 
 func intersectIntervals(a, b model.Interval) model.Interval {
 	return model.Interval{Earliest: max(a.Earliest, b.Earliest), Latest: min(a.Latest, b.Latest)}
+}
+
+func joinIntervals(a, b model.Interval) model.Interval {
+	return model.Interval{Earliest: min(a.Earliest, b.Earliest), Latest: max(a.Latest, b.Latest)}
+}
+
+// addTimebaseError takes the progress of the two timebases between two polls. The sum keeps the sign, so that jitter cancels.
+func (s *coveredStep) addTimebaseError(host, counter time.Duration) {
+	tolerance := 2 * (max(host, counter) / driftDivisor)
+	s.pendingError = model.AddSaturating(s.pendingError, max(0, host-counter-tolerance)+min(0, host-counter+tolerance))
+}
+
+// getPresentOffset returns offset, widened by timebaseError.
+func (s *coveredStep) getPresentOffset() stepOffset {
+	margin := s.timebaseError.Abs()
+	return stepOffset{lower: model.SubtractSaturating(s.offset.lower, margin), upper: model.AddSaturating(s.offset.upper, margin)}
 }
 
 // continueWitnessTime returns the part of witnessed that continues the stepped time, or false if the witnesses have
@@ -73,11 +95,27 @@ func (t *Tracker) hasCommonStep(witnessed, expected model.Interval, now Reading)
 		steppedCount > 0 && t.commonStep.mayPersist(witnessed, expected)
 }
 
+// chargeTimebaseError adds pendingError to timebaseError, unless the sharingCount other witnesses
+// that overlap witnessTime show that it has not moved.
+func (s *coveredStep) chargeTimebaseError(sharingCount int, haveTimebasesAgreed bool) {
+	s.isWitnessTimeShared = sharingCount >= narrowingVoterCount && (s.isWitnessTimeShared || haveTimebasesAgreed)
+	if !s.isWitnessTimeShared {
+		s.timebaseError = model.AddSaturating(s.timebaseError, s.pendingError)
+	}
+	s.pendingError = 0
+}
+
 // narrowByCoveredStep measures the offset anew once the witnesses have moved again.
 func (t *Tracker) narrowByCoveredStep(witnessed model.Interval, now Reading) {
 	step, expected := &t.coveredStep, t.baseline.getInterval(now)
 	continued, isContinued := step.continueWitnessTime(witnessed, now)
-	narrowed := step.offset.getTrueTime(continued, expected)
+	sharingCount := t.countVoters(func(voter *source) bool { return voter.hasLiveTimeIn(continued, now) })
+	step.chargeTimebaseError(sharingCount, t.timebaseError < disagreementTolerance && !now.HasDisagreementSince(t.answeredAt))
+	// An offset from while the quorum interval contained both times bounds nothing.
+	if remeasured := newCoveredStep(expected, continued, now).offset; isContinued && remeasured.isStep() && !step.getPresentOffset().isStep() {
+		step.offset, step.timebaseError = remeasured, 0
+	}
+	narrowed := step.getPresentOffset().getTrueTime(continued, expected)
 	if !isContinued || narrowed.GetWidth() < 0 {
 		*step = newCoveredStep(expected, witnessed, now)
 		return

@@ -14,7 +14,7 @@
 // true time. The decision interval is its hull with the local observation.
 //
 // A freeze can stop both timebases, after which old evidence looks fresh. An
-// Estimate therefore names the lease round that its remote evidence postdates, and
+// Estimate therefore names the lease round that its remote evidence and a probe of the local witness postdate, and
 // a CallerTimebase measures the time that only the caller saw pass.
 //
 // Beyond that model, a baseline keeps a step of many witnesses from moving the floor or deciding a check.

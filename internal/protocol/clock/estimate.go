@@ -27,18 +27,22 @@ type Estimate struct {
 	err *apierror.Error
 
 	reading Reading
-	// As of reading: the hull of the local and the quorum interval, the same with any baseline
-	// that contradicts it, the local upper bound, and the age of the oldest observation counted.
+	// As of reading: the hull of the local and the quorum interval, the same with the interval of the witnesses that have no
+	// step, that with any baseline that contradicts it, the local upper bound, and the age of the oldest observation counted.
+	quorumHull  model.Interval
 	witnessed   model.Interval
 	hull        model.Interval
 	localLatest model.Time
 	maxAge      time.Duration
 
-	round          uint64
-	maxUncertainty time.Duration
-	retained       upperBound
+	// round is the oldest round of the remote evidence, and localRound is that of the probe.
+	round, localRound uint64
+	maxUncertainty    time.Duration
+	retained          upperBound
 	// hasStep is true if the local witness contradicts the baseline, or those of two other voters.
 	hasStep bool
+	// isAccepted is true if the local witness is near an accepted time, and isSplit if hull covers two disjoint quorums.
+	isAccepted, isSplit bool
 }
 
 // GetInterval returns the decision interval at now, which must be read after floor.
@@ -67,14 +71,14 @@ func (e *Estimate) GetMaxUncertainty() time.Duration { return e.maxUncertainty }
 // GetError returns the reason why e has no interval at any time, or nil.
 func (e *Estimate) GetError() *apierror.Error { return e.err }
 
-// GetRound returns a lease round such that all remote evidence in e came from that round
-// or a later one. An estimate without an interval counts no evidence and returns
+// GetRound returns a lease round such that all remote evidence in e came from that round or a later one,
+// and the local witness has answered since that round was closed. An estimate without an interval counts no evidence and returns
 // math.MaxUint64, so a check that waits for a round gets the refusal at once.
 func (e *Estimate) GetRound() uint64 {
 	if e.err != nil {
 		return math.MaxUint64
 	}
-	return e.round
+	return min(e.round, e.localRound)
 }
 
 // GetEstimate returns the estimate at now. It is never nil. Of the valid estimates that
@@ -83,26 +87,31 @@ func (e *Estimate) GetRound() uint64 {
 func (t *Tracker) GetEstimate(now Reading, floor model.Time) *Estimate {
 	t.inheritBaseline(now)
 	votes := t.collectVotes(now, preferredAgeLimit)
-	result := t.combineVotes(votes, now, floor)
+	result := t.combineAllVotes(votes, now, floor)
 	if result.err != nil {
 		votes = t.collectVotes(now, evidence.Lifetime)
-		result = t.combineVotes(votes, now, floor)
+		result = t.combineAllVotes(votes, now, floor)
 	}
 	if result.err != nil {
 		return &result
 	}
 	widthLimit := model.AddSaturating(result.hull.GetWidth(), widthTolerance)
-	for count := maxFalsetickerCount; count < len(votes); count++ {
+	for count := maxFalsetickerCount; count < len(votes) && !result.isSplit; count++ {
 		if votes[count].origin.round == votes[count-1].origin.round {
 			continue
 		}
 		isRestSilent := now.MaxElapsedSince(votes[count].origin.latest.reading) > maxSilence
 		if newer := t.combineVotes(votes[:count], now, floor); newer.err == nil && (newer.hull.GetWidth() <= widthLimit || isRestSilent) {
+			// The newest votes can be those of the witnesses that have not stepped, which would hide the stepped time.
+			if result.hasStep {
+				newer.quorumHull = result.quorumHull
+			}
 			result = newer
 			break
 		}
 	}
 	t.narrowBaseline(&result)
+	t.repairShortFreeze(&result)
 	if !result.hasStep && result.hull == result.witnessed {
 		result.retained = t.findUpperBound(&result)
 	}
@@ -115,7 +124,7 @@ func (t *Tracker) combineVotes(votes []vote, now Reading, floor model.Time) Esti
 		return Estimate{err: t.localError}
 	}
 	localSample := t.local.latest.advanceTo(now)
-	local := localSample.getInterval()
+	local := t.probe.coverAnswer(localSample.getInterval(), now)
 	switch {
 	case !localSample.isLive():
 		return Estimate{err: evidence.ErrStale}
@@ -124,6 +133,7 @@ func (t *Tracker) combineVotes(votes []vote, now Reading, floor model.Time) Esti
 	}
 
 	result := Estimate{reading: now, localLatest: local.Latest, maxAge: localSample.maxAge, maxUncertainty: t.config.MaxUncertainty}
+	result.localRound, result.isAccepted = t.probe.round, t.isAccepted(local, now)
 	var bounds, corrected, unstepped quorumBounds
 	if t.local.isVoter {
 		bounds.addInterval(local)
@@ -139,16 +149,20 @@ func (t *Tracker) combineVotes(votes []vote, now Reading, floor model.Time) Esti
 		result.maxAge, result.round = max(result.maxAge, remote.maxAge), remote.origin.round
 	}
 	quorum, hasQuorum := bounds.getInterval()
-	result.hull = model.Interval{Earliest: min(local.Earliest, quorum.Earliest), Latest: max(local.Latest, quorum.Latest)}
+	result.quorumHull = joinIntervals(local, quorum)
+	result.witnessed = result.quorumHull
 	// A witness that contradicts its own baseline confirms no other.
 	confirmed, isConfirmed := unstepped.getInterval()
 	if isConfirmed && t.baseline.isSet {
 		// A correct witness can have a step after a short freeze. The baseline then limits what a falseticker adds.
 		confirmed = intersectIntervals(confirmed, t.baseline.getInterval(now))
-		result.hull = model.Interval{Earliest: min(result.hull.Earliest, confirmed.Earliest), Latest: max(result.hull.Latest, confirmed.Latest)}
+		// An accepted time overrules the witnesses that are too far from it to be covered.
+		if widened := joinIntervals(result.quorumHull, confirmed); !result.isAccepted || widened.GetWidth() <= result.maxUncertainty {
+			result.witnessed = widened
+		}
 	}
-	result.witnessed = result.hull
-	if !t.isAccepted(result.witnessed, now) {
+	result.hull = result.witnessed
+	if !result.isAccepted {
 		t.coverBaseline(&result, local, !isConfirmed && bounds.count-unstepped.count >= narrowingVoterCount)
 		result.hull.Latest = max(result.hull.Latest, corrected.upperBounds[quorumSize-1])
 	}

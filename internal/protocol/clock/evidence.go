@@ -16,6 +16,10 @@ type Poll struct {
 	// SentAt is read before the nonce is sent, and ReceivedAt after the answer arrives.
 	SentAt, ReceivedAt Reading
 	Observation        *wire.Observation
+	// Round is the highest lease round that was closed to new calls before the nonce was drawn.
+	Round uint64
+	// IsProbe is true for an exchange that a lease round requested, and false for a periodic one.
+	IsProbe bool
 }
 
 // sample is a verified observation and the bounds of its age at one reading.

@@ -191,6 +191,7 @@ func TestNewRoundExposesUnnoticedFreeze(t *testing.T) {
 
 func TestEstimateFollowsNewestRound(t *testing.T) {
 	c := newTestCluster(t, 1)
+	c.isFullProtocol = true
 	c.runFor(settleDuration, nil)
 	c.nodes[4].isDown = true
 	node := c.nodes[0]

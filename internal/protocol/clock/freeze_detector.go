@@ -70,9 +70,14 @@ func (t *Tracker) isFreezeRefuted(now Reading) bool {
 	if t.local.isVoter && confirmsBaseline(&t.local) {
 		witnessCount++
 	}
-	return witnessCount >= quorumSize && suspected.GetWidth() < maxRefutableWidth &&
+	return t.freeze.suspected.isSet && witnessCount >= quorumSize && suspected.GetWidth() < maxRefutableWidth &&
 		now.MinElapsedSince(t.freeze.changedAt) >= evidence.Lifetime
 }
 
-// HasSavedFreeze reports whether the previous process had detected a freeze.
-func (t *Tracker) HasSavedFreeze() bool { return t.config.SavedBaseline.GetFreezeDetected() }
+// newFreezeDetector keeps the finding of the previous process. Only LoadBaseline can make that refutable.
+func newFreezeDetector(saved *wire.SavedBaseline) freezeDetector {
+	if saved.GetFreezeDetected() {
+		return freezeDetector{state: freezeDetected}
+	}
+	return freezeDetector{}
+}

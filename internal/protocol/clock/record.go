@@ -14,11 +14,11 @@ import (
 func (t *Tracker) NewRecord(now Reading, floor model.Time, minRound uint64) (*wire.ClockRecord, *apierror.Error) {
 	t.inheritBaseline(now)
 	votes := t.collectVotes(now, evidence.Lifetime)
-	estimate := t.combineVotes(votes, now, floor)
+	estimate := t.combineAllVotes(votes, now, floor)
 	// If all the evidence does not suffice, its error names the cause best.
 	if count := slices.IndexFunc(votes, func(v vote) bool { return v.origin.round < minRound }); count >= 0 && estimate.err == nil {
 		votes = votes[:count]
-		estimate = t.combineVotes(votes, now, floor)
+		estimate = t.combineAllVotes(votes, now, floor)
 	}
 	interval, err := estimate.GetInterval(now, 0, floor)
 	if err != nil {

@@ -27,6 +27,9 @@ func (t *Tracker) GetSavedBaseline(boot WitnessBoot, now Reading) *wire.SavedBas
 		Baseline: t.GetBaseline(now), RefusingStep: t.refusal.isActive, CoveringStep: t.isCoveringStep,
 		MinStepOffsetNanos: int64(t.commonStep.lower), MaxStepOffsetNanos: int64(t.commonStep.upper),
 	}
+	if t.freeze.state == freezeDetected && t.freeze.suspected.isSet {
+		saved.SuspectedBaseline = encodeBaseline(t.freeze.suspected.getInterval(now))
+	}
 	// The quorum interval exposes a falseticker, so the next process need not wait for a baseline.
 	if t.hasIsolatedStep {
 		saved.RefusingStep, saved.CoveringStep = false, false
@@ -64,5 +67,8 @@ func (t *Tracker) LoadBaseline(boot WitnessBoot) {
 	if !t.baseline.isSet && saved.GetBaseline() != nil && saved.GetBootId() == boot.ID {
 		savedAt := Reading{Host: time.Duration(saved.GetHostNanos()), Counter: time.Duration(saved.GetCounterNanos()) + boot.CounterOffset}
 		t.baseline = newBaseline(decodeBaseline(saved.GetBaseline()), savedAt)
+		if suspected := saved.GetSuspectedBaseline(); suspected != nil {
+			t.freeze.suspected, t.freeze.changedAt = newBaseline(decodeBaseline(suspected), savedAt), savedAt
+		}
 	}
 }

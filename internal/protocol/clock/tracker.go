@@ -60,6 +60,9 @@ type source struct {
 	isProvisional bool
 	// These describe the latest reply, even if it came too late to count.
 	hasEvidence, lacksBaseline bool
+	// progress is from the last reply with evidence and a baseline, and gain is by how much it has exceeded the local timebases.
+	progress voterProgress
+	gain     timeGain
 }
 
 // Tracker holds the latest evidence of each witness. It is not safe for concurrent use.
@@ -70,6 +73,9 @@ type Tracker struct {
 
 	// localError says why local.latest is empty; nil otherwise.
 	localError *apierror.Error
+	probe      probe
+	// witnessJump is by how much the local witness has recently advanced more than both local timebases (short_freeze.go).
+	witnessJump timeGain
 	// lastAnswer is the local witness's last authentic answer, even if its time was rejected.
 	lastAnswer *wire.Observation
 	// A local observation must continue baseline, unless it overlaps acceptance.
@@ -88,11 +94,15 @@ type Tracker struct {
 	hasIsolatedStep bool
 	// hasDiscardedBaseline keeps the rebooted voters from taking provisional baselines again in turn.
 	hasDiscardedBaseline bool
+	// narrowedWidth is the width of baseline when the witnesses last agreed with it, plus what repairShortFreeze has added.
+	narrowedWidth time.Duration
 	// tickedTime is an earlier lower bound of baseline, advanced by the ticks since.
 	tickedTime model.Time
 	// timebaseError is the difference between the timebases' progress from the previous answer to that at answeredAt.
 	timebaseError time.Duration
 	answeredAt    Reading
+	// requestedAt is when lastAnswer was requested.
+	requestedAt Reading
 	// replacement is a voter's baseline that admitted the forward step that the local witness still shows.
 	replacement baseline
 	freeze      freezeDetector
@@ -115,6 +125,7 @@ func NewTracker(config TrackerConfig) *Tracker {
 	return &Tracker{
 		config: config, local: source{node: config.Node}, localError: errLocalMissing,
 		refusal: stepRefusal{isActive: config.SavedBaseline.GetRefusingStep()}, isCoveringStep: config.SavedBaseline.GetCoveringStep(),
+		freeze: newFreezeDetector(config.SavedBaseline),
 		commonStep: stepOffset{
 			lower: time.Duration(config.SavedBaseline.GetMinStepOffsetNanos()), upper: time.Duration(config.SavedBaseline.GetMaxStepOffsetNanos()),
 		},
@@ -172,14 +183,22 @@ func (t *Tracker) findSource(node string) *source {
 // ObserveLocal records the local witness's answer. A rejected answer also discards the
 // previous one: the replica refuses, with the reason, until an answer is accepted.
 func (t *Tracker) ObserveLocal(poll Poll, floor model.Time) {
-	if poll.Observation != nil {
+	switch {
+	case poll.Observation == nil:
+	case poll.IsProbe:
+		if answer, err := t.config.authenticatePoll(&t.local, poll); err == nil {
+			t.probe.observeAnswer(answer, t.local.latest, poll.Round)
+		}
+	default:
 		t.local.latest, t.localError = t.admitLocal(poll, floor)
+		t.probe = probe{round: poll.Round}
 	}
 }
 
-func (t *Tracker) admitLocal(poll Poll, floor model.Time) (sample, *apierror.Error) {
+// authenticatePoll returns the sample in poll, if the attached witness has signed it for the nonce of poll.
+func (c *TrackerConfig) authenticatePoll(local *source, poll Poll) (sample, *apierror.Error) {
 	observation := poll.Observation
-	key, err := t.verifyObservation(&t.local, observation)
+	key, err := c.verifyObservation(local, observation)
 	switch {
 	case err != nil:
 		return sample{}, err
@@ -188,18 +207,23 @@ func (t *Tracker) admitLocal(poll Poll, floor model.Time) (sample, *apierror.Err
 	case observation.GetBootId() != poll.BootID:
 		return sample{}, errWrongBoot
 	}
-	if host, counter := poll.ReceivedAt.getElapsed(t.answeredAt); t.lastAnswer != nil {
-		t.timebaseError = (host - counter).Abs()
-	}
-	t.answeredAt = poll.ReceivedAt
-	if err := t.recordAnswer(observation); err != nil {
+	return sample{observation: observation, key: key, reading: poll.ReceivedAt, maxAge: poll.ReceivedAt.MaxElapsedSince(poll.SentAt)}, nil
+}
+
+func (t *Tracker) admitLocal(poll Poll, floor model.Time) (sample, *apierror.Error) {
+	observation := poll.Observation
+	result, err := t.config.authenticatePoll(&t.local, poll)
+	if err != nil {
 		return sample{}, err
 	}
-	result := sample{
-		observation: observation,
-		key:         key,
-		reading:     poll.ReceivedAt,
-		maxAge:      poll.ReceivedAt.MaxElapsedSince(poll.SentAt),
+	if host, counter := poll.ReceivedAt.getElapsed(t.answeredAt); t.lastAnswer != nil {
+		t.timebaseError = (host - counter).Abs()
+		t.coveredStep.addTimebaseError(host, counter)
+		t.witnessJump.addWitnessJump(t.lastAnswer, t.requestedAt, result)
+	}
+	t.requestedAt, t.answeredAt = poll.SentAt, poll.ReceivedAt
+	if err := t.recordAnswer(observation); err != nil {
+		return sample{}, err
 	}
 	stepError := t.checkContinuity(result.getInterval(), poll.ReceivedAt)
 	// floor may postdate a poll that waited in a queue, so this test grants the observation
@@ -214,8 +238,8 @@ func (t *Tracker) admitLocal(poll Poll, floor model.Time) (sample, *apierror.Err
 }
 
 // verifyObservation returns the key of origin that signed observation.
-func (t *Tracker) verifyObservation(origin *source, observation *wire.Observation) ([]byte, *apierror.Error) {
-	if observation.GetClusterId() != t.config.ClusterID || observation.GetNode() != origin.node {
+func (c *TrackerConfig) verifyObservation(origin *source, observation *wire.Observation) ([]byte, *apierror.Error) {
+	if observation.GetClusterId() != c.ClusterID || observation.GetNode() != origin.node {
 		return nil, errWrongOrigin
 	}
 	if getSignedInterval(observation).GetWidth() < 0 {
@@ -223,7 +247,7 @@ func (t *Tracker) verifyObservation(origin *source, observation *wire.Observatio
 	}
 	message := evidence.EncodeSignedFields(observation)
 	for _, key := range origin.keys {
-		if t.config.Verify(key, message, observation.GetSignature()) {
+		if c.Verify(key, message, observation.GetSignature()) {
 			return key, nil
 		}
 	}
@@ -274,7 +298,7 @@ func (t *Tracker) ObserveRemote(node string, signed *wire.Evidence, round uint64
 		next.observation, next.key = previous.observation, previous.key
 		next.maxAge = max(next.maxAge, previous.advanceTo(now).maxAge)
 	default:
-		key, err := t.verifyObservation(origin, next.observation)
+		key, err := t.config.verifyObservation(origin, next.observation)
 		if err != nil {
 			return
 		}
@@ -283,6 +307,7 @@ func (t *Tracker) ObserveRemote(node string, signed *wire.Evidence, round uint64
 	origin.latest, origin.round = next, round
 	origin.hasStep, origin.inheritedAge = hasStep, next.maxAge-reportedAge
 	origin.updateRetained()
+	origin.observeProgress(roundSentAt, now)
 }
 
 // GetLocalEvidence returns the evidence for a lease reply, or nil unless it is accepted and live.

@@ -1,7 +1,6 @@
 package clock
 
 import (
-	"math"
 	"time"
 
 	"polaris.example/grantd/internal/model"
@@ -42,7 +41,7 @@ func (t *Tracker) findUpperBound(estimate *Estimate) upperBound {
 	if t.local.isVoter {
 		bounds.addInterval(local.getInterval())
 	}
-	result := upperBound{maxAge: local.maxAge, round: math.MaxUint64}
+	result := upperBound{maxAge: local.maxAge, round: t.probe.round}
 	for index := range t.remotes {
 		origin := &t.remotes[index]
 		retained := origin.retained.advanceTo(estimate.reading)

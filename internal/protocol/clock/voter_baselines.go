@@ -70,7 +70,11 @@ func (t *Tracker) narrowToVoters(interval model.Interval, now Reading) {
 }
 
 // lowerUpperBound returns interval with the upper bound that voterCount overlapping baselines imply, if that is lower.
+// An interval that has hardly widened hides no step, and keeps its bound, because those voters can have had a short freeze.
 func (t *Tracker) lowerUpperBound(interval model.Interval, voterCount int, now Reading) model.Interval {
+	if interval.GetWidth()-t.narrowedWidth <= offsetMargin {
+		return interval
+	}
 	if bounds := t.collectOverlappingBounds(interval, now); bounds.count >= voterCount {
 		interval.Latest = min(interval.Latest, bounds.upperBounds[voterCount-1])
 	}

@@ -42,6 +42,12 @@ func (r *Reply) IsNearEstimate(estimate *clock.Estimate, now clock.Reading, floo
 	return failure == nil && r.CoverInterval(own, floor).GetWidth() <= min(own.GetWidth()+maxWidening, estimate.GetMaxUncertainty())
 }
 
+// IsAheadOf reports whether the interval of r begins after interval ends. No freeze raises a lower
+// bound, so interval then rests on evidence from before a freeze, even if a quorum round has carried that.
+func (r *Reply) IsAheadOf(interval model.Interval) bool {
+	return !r.IsRefusal() && r.Interval.Earliest > interval.Latest
+}
+
 // Result is what an Asker has established. The zero value confirms nothing.
 type Result struct {
 	// Reply serves every call that has joined Round or an earlier round.

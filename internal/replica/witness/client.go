@@ -54,6 +54,9 @@ type Client struct {
 	generation *hostclock.GenerationGuard
 	logger     *slog.Logger
 	counter    atomic.Pointer[counterView]
+	// probeRound is the latest argument of RequestProbe, which also signals probeRequests.
+	probeRound    atomic.Uint64
+	probeRequests chan struct{}
 
 	// mutex guards the fields below and writes to counter.
 	mutex sync.Mutex
@@ -73,6 +76,7 @@ type Client struct {
 // NewClient returns a Client that is not attached. generation may be nil.
 func NewClient(socketPath string, host *hostclock.Clock, generation *hostclock.GenerationGuard, logger *slog.Logger) *Client {
 	result := &Client{socketPath: socketPath, host: host, generation: generation, logger: cmp.Or(logger, slog.Default())}
+	result.probeRequests = make(chan struct{}, 1)
 	result.counter.Store(&counterView{holdover: NewHoldoverCounter(0, hostclock.GetRawTime())})
 	return result
 }
@@ -114,7 +118,16 @@ func (c *Client) Attach(ctx context.Context) ([]byte, error) {
 	return slices.Clone(c.mark), nil
 }
 
-// Run passes an observation to deliver every PollInterval, until ctx ends or the Client is
+// RequestProbe makes Run ask for an observation at once. That and all later ones have at least round as clock.Poll.Round. It never blocks.
+func (c *Client) RequestProbe(round uint64) {
+	c.probeRound.Store(round)
+	select {
+	case c.probeRequests <- struct{}{}:
+	default:
+	}
+}
+
+// Run passes an observation to deliver every PollInterval and for each probe, until ctx ends or the Client is
 // closed. It attaches again when the witness restarts.
 func (c *Client) Run(ctx context.Context, deliver func(clock.Poll)) {
 	for {
@@ -227,8 +240,12 @@ func (c *Client) startHoldover() {
 
 // pollWitness returns when the connection fails, ctx ends or the Client is closed.
 func (c *Client) pollWitness(ctx context.Context, witness *connection, bootID uint64, deliver func(clock.Poll)) error {
-	for c.counter.Load().page != nil { // Only Close detaches the page during this loop.
-		poll := clock.Poll{Nonce: readRandomBytes(nonceLength), BootID: bootID, SentAt: c.ReadClocks()}
+	timer := time.NewTimer(PollInterval)
+	defer timer.Stop()
+	for isProbe := false; c.counter.Load().page != nil; { // Only Close detaches the page during this loop.
+		poll := clock.Poll{BootID: bootID, Round: c.probeRound.Load(), IsProbe: isProbe}
+		// The nonce is drawn after the round is read, so that the witness cannot have answered it before that round.
+		poll.Nonce, poll.SentAt = readRandomBytes(nonceLength), c.ReadClocks()
 		response, _, err := witness.sendRequest(&wire.WitnessRequest{Body: &wire.WitnessRequest_Nonce{Nonce: poll.Nonce}})
 		poll.ReceivedAt, poll.Observation = c.ReadClocks(), response.GetObservation()
 		// A timeout means that either process was paused. The witness and its counter still exist.
@@ -238,8 +255,16 @@ func (c *Client) pollWitness(ctx context.Context, witness *connection, bootID ui
 		if poll.Observation != nil {
 			deliver(poll)
 		}
-		if err := wait.Sleep(ctx, PollInterval); err != nil {
-			return err
+		if !isProbe {
+			timer.Reset(PollInterval)
+		}
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-timer.C:
+			isProbe = false
+		case <-c.probeRequests:
+			isProbe = true
 		}
 	}
 	return errClientClosed

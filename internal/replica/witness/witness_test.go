@@ -126,6 +126,24 @@ func TestObservationIsSignedAndCurrent(t *testing.T) {
 	}
 }
 
+func TestProbesCarryTheirRoundAndStarveNoPeriodicPoll(t *testing.T) {
+	options := newOptions(t)
+	startWitness(t, options)
+	client := requireMark(t, options, "")
+	waitForPoll := startPolling(t, client)
+	var round uint64
+	for _, isProbe := range []bool{true, false, true} {
+		waitForPoll(func(poll clock.Poll) bool {
+			if poll.Round > round {
+				t.Fatalf("the poll has the round %d, expected at most %d", poll.Round, round)
+			}
+			round++
+			client.RequestProbe(round)
+			return poll.IsProbe == isProbe && poll.Round > 0
+		})
+	}
+}
+
 func TestMarkOutlivesClientButNotWitness(t *testing.T) {
 	options := newOptions(t)
 	stopWitness := startWitness(t, options)

@@ -1,0 +1,94 @@
+//go:build integration
+
+package mutants
+
+const (
+	estimateFile    = "protocol/clock/estimate.go"
+	coveredStepFile = "protocol/clock/covered_step.go"
+	shortFreezeFile = "protocol/clock/short_freeze.go"
+	splitStepFile   = "protocol/clock/split_step.go"
+
+	tooFewVotersServe = `voters serve after`
+)
+
+// manyClockFaultMutants remove the rules for freezes and steps of three or more voters.
+var manyClockFaultMutants = []mutant{
+	{
+		name:            "a round proves the time without a probe",
+		edits:           []edit{{estimateFile, "min(e.round, e.localRound)", "e.round"}},
+		scenario:        "TestThreeFreezesHideNoExpiry",
+		expectedFailure: `true time is outside the grant's validity`,
+	},
+	{
+		name:            "a leader waits for a silent witness",
+		edits:           []edit{{"protocol/write_evidence.go", "n.tick-n.clocks.polledAt >= witnessSilenceTimeout", "false"}},
+		scenario:        "TestDeadWitnessOfTheLeaderStallsWritesForAtMostASecond",
+		expectedFailure: `the write took`,
+	},
+	{
+		name:            "a round overrules a confirmer that is ahead",
+		edits:           []edit{{"protocol/confirmation/reply.go", "r.Interval.Earliest > interval.Latest", "false"}},
+		scenario:        "TestRoundOverrulesNoConfirmerThatIsAhead",
+		expectedFailure: `does not contain true time`,
+	},
+	{
+		name:            "an offset from both times is kept",
+		edits:           []edit{{coveredStepFile, "isContinued && remeasured.isStep()", "false && remeasured.isStep()"}},
+		scenario:        "TestEveryStepOfThreeOrMoreWitnessesStaysCovered",
+		testPackage:     "protocol/clock",
+		expectedFailure: `does not contain true time|evidence.ValidateRecord`,
+	},
+	{
+		name:            "the unstepped witnesses use up the uncertainty",
+		edits:           []edit{{baselineFile, "maxCoveredWidth)-e.quorumHull.GetWidth()", "maxCoveredWidth)-e.witnessed.GetWidth()"}},
+		scenario:        "TestEveryStepOfThreeOrMoreWitnessesStaysCovered",
+		testPackage:     "protocol/clock",
+		expectedFailure: tooFewVotersServe,
+	},
+	{
+		name:            "a step of three of six witnesses is refused",
+		edits:           []edit{{splitStepFile, "refusal.err != errDisagreement", "true"}},
+		scenario:        "TestEveryStepOfThreeOrMoreWitnessesStaysCovered",
+		testPackage:     "protocol/clock",
+		expectedFailure: tooFewVotersServe,
+	},
+	{
+		name:            "a covered step trusts diverging timebases",
+		edits:           []edit{{coveredStepFile, "margin := s.timebaseError.Abs()", "margin := time.Duration(0)"}},
+		scenario:        "TestWitnessThatDriftsWithItsCounterMovesNoCoveredBaseline",
+		expectedFailure: wrongTimeAdmitted,
+	},
+	{
+		name:            "a short freeze is not repaired",
+		edits:           []edit{{estimateFile, "t.repairShortFreeze(&result)", ""}},
+		scenario:        "TestShortFreezesInTurnLeaveNoLag",
+		expectedFailure: `trails true time|has the width`,
+	},
+	{
+		name:            "every small step is a freeze",
+		edits:           []edit{{shortFreezeFile, "t.countVoters(hasGained) < narrowingVoterCount", "t.countVoters(hasGained) < 0"}},
+		scenario:        "TestSmallStepsInTurnAreNotTakenForFreezes",
+		testPackage:     "protocol/clock",
+		expectedFailure: `ahead of true time`,
+	},
+	{
+		name:            "three frozen voters lower a narrow baseline",
+		edits:           []edit{{voterBaselinesFile, "interval.GetWidth()-t.narrowedWidth <= offsetMargin", "false"}},
+		scenario:        "TestFreezesInTurnDoNotAccumulate",
+		testPackage:     "protocol/clock",
+		expectedFailure: `wide, expected at most`,
+	},
+	{
+		name:            "ticks are never slewed",
+		edits:           []edit{{baselineFile, "TickInterval * 9 / 10", "TickInterval"}},
+		scenario:        "TestSlewedTicksKeepTrueTimeInTheBaseline",
+		testPackage:     "protocol/clock",
+		expectedFailure: `ahead of true time`,
+	},
+	{
+		name:            "a restart forgets the suspected baseline",
+		edits:           []edit{{"protocol/clock/saved_baseline.go", "suspected != nil", "false"}},
+		scenario:        "TestWitnessesRefuteAFeignedFreezeAfterARestart",
+		expectedFailure: `freeze_detected of c1 is true`,
+	},
+}
