@@ -630,8 +630,10 @@ type ListDirectoryEntriesResponse struct {
 	Index uint64 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
 	// The stored groups that the user is assigned to, if the request names one user by its target.
 	AssignedGroups []string `protobuf:"bytes,4,rep,name=assigned_groups,json=assignedGroups,proto3" json:"assigned_groups,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// If the request names users by their targets: those of the subjects that have passed from one user to another.
+	Reuses        []*SubjectReuse `protobuf:"bytes,10,rep,name=reuses,proto3" json:"reuses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListDirectoryEntriesResponse) Reset() {
@@ -690,6 +692,66 @@ func (x *ListDirectoryEntriesResponse) GetAssignedGroups() []string {
 		return x.AssignedGroups
 	}
 	return nil
+}
+
+func (x *ListDirectoryEntriesResponse) GetReuses() []*SubjectReuse {
+	if x != nil {
+		return x.Reuses
+	}
+	return nil
+}
+
+// SubjectReuse is the last write that gave a former user's subject to another user.
+type SubjectReuse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Subject       string                 `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`
+	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SubjectReuse) Reset() {
+	*x = SubjectReuse{}
+	mi := &file_grantd_v1_directory_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SubjectReuse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SubjectReuse) ProtoMessage() {}
+
+func (x *SubjectReuse) ProtoReflect() protoreflect.Message {
+	mi := &file_grantd_v1_directory_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SubjectReuse.ProtoReflect.Descriptor instead.
+func (*SubjectReuse) Descriptor() ([]byte, []int) {
+	return file_grantd_v1_directory_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *SubjectReuse) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
+}
+
+func (x *SubjectReuse) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
 }
 
 var File_grantd_v1_directory_proto protoreflect.FileDescriptor
@@ -752,13 +814,18 @@ const file_grantd_v1_directory_proto_rawDesc = "" +
 	"\tpage_size\x18\x04 \x01(\rR\bpageSize\x12\x16\n" +
 	"\x06offset\x18\x05 \x01(\rR\x06offset\x12%\n" +
 	"\x0eassigned_group\x18\x06 \x01(\tR\rassignedGroup\x12$\n" +
-	"\x0eafter_entry_id\x18\a \x01(\tR\fafterEntryId\"\xb3\x01\n" +
+	"\x0eafter_entry_id\x18\a \x01(\tR\fafterEntryId\"\xe4\x01\n" +
 	"\x1cListDirectoryEntriesResponse\x123\n" +
 	"\aentries\x18\x01 \x03(\v2\x19.grantd.v1.DirectoryEntryR\aentries\x12\x1f\n" +
 	"\vtotal_count\x18\x02 \x01(\rR\n" +
 	"totalCount\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12'\n" +
-	"\x0fassigned_groups\x18\x04 \x03(\tR\x0eassignedGroupsB%Z#polaris.example/grantd/api/grantdv1b\x06proto3"
+	"\x0fassigned_groups\x18\x04 \x03(\tR\x0eassignedGroups\x12/\n" +
+	"\x06reuses\x18\n" +
+	" \x03(\v2\x17.grantd.v1.SubjectReuseR\x06reuses\">\n" +
+	"\fSubjectReuse\x12\x18\n" +
+	"\asubject\x18\x01 \x01(\tR\asubject\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05indexB%Z#polaris.example/grantd/api/grantdv1b\x06proto3"
 
 var (
 	file_grantd_v1_directory_proto_rawDescOnce sync.Once
@@ -773,7 +840,7 @@ func file_grantd_v1_directory_proto_rawDescGZIP() []byte {
 }
 
 var file_grantd_v1_directory_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_grantd_v1_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_grantd_v1_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_grantd_v1_directory_proto_goTypes = []any{
 	(DirectoryEntry_Kind)(0),             // 0: grantd.v1.DirectoryEntry.Kind
 	(DirectoryEntry_Attribute)(0),        // 1: grantd.v1.DirectoryEntry.Attribute
@@ -784,6 +851,7 @@ var file_grantd_v1_directory_proto_goTypes = []any{
 	(*DirectoryMemberRequest)(nil),       // 6: grantd.v1.DirectoryMemberRequest
 	(*ListDirectoryEntriesRequest)(nil),  // 7: grantd.v1.ListDirectoryEntriesRequest
 	(*ListDirectoryEntriesResponse)(nil), // 8: grantd.v1.ListDirectoryEntriesResponse
+	(*SubjectReuse)(nil),                 // 9: grantd.v1.SubjectReuse
 }
 var file_grantd_v1_directory_proto_depIdxs = []int32{
 	0, // 0: grantd.v1.DirectoryEntry.kind:type_name -> grantd.v1.DirectoryEntry.Kind
@@ -794,11 +862,12 @@ var file_grantd_v1_directory_proto_depIdxs = []int32{
 	0, // 5: grantd.v1.ListDirectoryEntriesRequest.kind:type_name -> grantd.v1.DirectoryEntry.Kind
 	1, // 6: grantd.v1.ListDirectoryEntriesRequest.attribute:type_name -> grantd.v1.DirectoryEntry.Attribute
 	2, // 7: grantd.v1.ListDirectoryEntriesResponse.entries:type_name -> grantd.v1.DirectoryEntry
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	9, // 8: grantd.v1.ListDirectoryEntriesResponse.reuses:type_name -> grantd.v1.SubjectReuse
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_grantd_v1_directory_proto_init() }
@@ -812,7 +881,7 @@ func file_grantd_v1_directory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_grantd_v1_directory_proto_rawDesc), len(file_grantd_v1_directory_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -43,10 +43,6 @@ resource "grantd_deny_rule" "freeze" {
   action_sets = [grantd_action_set.deployer.name]
   resource    = "services/*/prod"
   expires_at  = "2100-01-01T00:00:00Z"
-
-  lifecycle {
-    create_before_destroy = true
-  }
 }
 
 resource "grantd_entitlement" "database" {

@@ -35,26 +35,40 @@ It needs the admin role, or the auditor role with --dry-run.`,
 	isDryRun := flags.Bool("dry-run", false, "print the difference, and write nothing")
 	flags.BoolVar(&options.Prune, "prune", false, "delete what the file's owner has, and the file no longer declares")
 	flags.BoolVar(&options.TakeOwnership, "take-ownership", false, "move the declared objects of another owner to this file")
+	flags.BoolVar(&options.RestoreRevoked, "restore-revoked", false, "create the declared grants and memberships that were revoked by hand")
+	flags.BoolVar(&options.AcceptReusedNames, "accept-reused-names", false, "give the declared items to the new users of leavers' subjects")
 	hasExitCode := flags.Bool("exit-code", false, "exit with 1 if there is a difference")
 	timeFormat := addTimeFormatFlags(flags)
 	newClientCommand(command, func(ctx context.Context, s *session) error {
 		path := flags.Arg(0)
-		file, err := readConfigurationFile(command, path, timeFormat)
+		file, err := readUntilCanceled(ctx, func() (*manifest.File, error) { return readConfigurationFile(command, path, timeFormat) })
 		if err != nil {
 			return err
 		}
 		options.Owner = file.Owner
-		plan, err := planConfiguration(ctx, s, path, file, options, *isDryRun)
+		var plan *manifest.Plan
+		var result manifest.Result
+		createPlan := func() (*manifest.Plan, error) { return planConfiguration(ctx, s, path, file, options, *isDryRun) }
+		lock := manifest.NewLock(s.client, file.Owner, func() {
+			command.PrintErrln("grantd: waiting for another run of the owner " + file.Owner)
+		})
+		if *isDryRun {
+			plan, err = createPlan()
+		} else {
+			plan, err = lock.AcquireWithPlan(ctx, createPlan)
+		}
 		if err != nil {
 			return err
 		}
-		printPlanWarnings(command, path, plan)
+		defer func() { lock.Release(ctx, result) }()
+		printWarnings(command, path, plan.Warnings)
 		if err := printPlan(s.printer, plan); err != nil {
 			return err
 		}
 		outcome := "This was a dry run: nothing was written."
 		if !*isDryRun {
-			result, err := plan.Apply(ctx, s.client)
+			result, err = plan.Apply(ctx, lock)
+			printWarnings(command, path, result.Warnings)
 			if err != nil {
 				return fmt.Errorf("%w\n%d of %d writes are known to have succeeded; run the command again to continue from there",
 					prefixErrorLines(path, err), result.WriteCount, plan.CountWrites())
@@ -63,6 +77,9 @@ It needs the admin role, or the auditor role with --dry-run.`,
 		}
 		if len(plan.Changes) > 0 && !s.isJSON {
 			fmt.Fprintln(s.output, outcome)
+		}
+		if len(plan.Withheld) > 0 {
+			return prefixErrorLines(path, errors.New(strings.Join(plan.Withheld, "\n")))
 		}
 		if *hasExitCode && len(plan.Changes) > 0 {
 			return exitError(exitRefused)
@@ -109,6 +126,11 @@ func planConfiguration(
 	if err != nil {
 		return nil, err
 	}
+	if options.TakeOwnership {
+		if err := state.ReadForeignRecords(ctx, s.client, file.Owner, file.Items); err != nil {
+			return nil, err
+		}
+	}
 	if !isDryRun && !slices.Contains(state.Caller.GetRoles(), "admin") {
 		return nil, fmt.Errorf(`%q needs the role "admin" to apply a file; an auditor can give --dry-run`, state.Caller.GetSubject())
 	}
@@ -116,7 +138,7 @@ func planConfiguration(
 	if err != nil || len(plan.Changes) == 0 {
 		return plan, prefixErrorLines(path, err)
 	}
-	trial, err := manifest.NewTrialPlan(state, file.Items, options)
+	trial, err := manifest.NewTrialPlan(state, file.Items, options, plan)
 	if err == nil {
 		_, err = applyInMemory(ctx, trial)
 	}
@@ -132,8 +154,8 @@ func applyInMemory(ctx context.Context, plan *manifest.Plan) (*testserver.Server
 	return server, err
 }
 
-func printPlanWarnings(command *cobra.Command, path string, plan *manifest.Plan) {
-	for _, warning := range plan.Warnings {
+func printWarnings(command *cobra.Command, path string, warnings []string) {
+	for _, warning := range warnings {
 		command.PrintErrln(escapeText("grantd: warning: " + path + ": " + warning))
 	}
 }

@@ -103,18 +103,30 @@ func formatError(err *pb.Error) string {
 
 // readWritesUntilCanceled abandons a blocked read when ctx ends, because the command catches the signals that would end it.
 func readWritesUntilCanceled(ctx context.Context, format *importer.Format, input io.Reader) ([]*pb.Write, []int, error) {
-	var writes []*pb.Write
-	var lineNumbers []int
+	type numberedWrites struct {
+		writes      []*pb.Write
+		lineNumbers []int
+	}
+	result, err := readUntilCanceled(ctx, func() (read numberedWrites, err error) {
+		read.writes, read.lineNumbers, err = format.ReadWrites(input)
+		return read, err
+	})
+	return result.writes, result.lineNumbers, err
+}
+
+// readUntilCanceled abandons read at the end of ctx, because a read of standard input cannot be interrupted.
+func readUntilCanceled[Value any](ctx context.Context, read func() (Value, error)) (zero Value, _ error) {
+	var value Value
 	result := make(chan error, 1)
 	go func() {
 		var err error
-		writes, lineNumbers, err = format.ReadWrites(input)
+		value, err = read()
 		result <- err
 	}()
 	select {
 	case err := <-result:
-		return writes, lineNumbers, err
+		return value, err
 	case <-ctx.Done():
-		return nil, nil, fmt.Errorf("no write was sent: %w", context.Cause(ctx))
+		return zero, fmt.Errorf("no write was sent: %w", context.Cause(ctx))
 	}
 }

@@ -73,7 +73,7 @@ func testConfiguration(command *cobra.Command, path string, file *manifest.File)
 	if err != nil {
 		return nil, err
 	}
-	printPlanWarnings(command, path, plan)
+	printWarnings(command, path, plan.Warnings)
 	server, err := applyInMemory(command.Context(), plan)
 	if err != nil {
 		return nil, err

@@ -63,8 +63,7 @@ func (w *workspace) writeConfiguration(replacements ...string) {
 	testutil.RequireNoError(w, os.WriteFile(filepath.Join(w.directory, "main.tf"), []byte(content), 0o600))
 }
 
-func (w *workspace) runTofu(exitCode int, commandLine string, fragments ...string) {
-	w.Helper()
+func (w *workspace) newTofuCommand(commandLine string) *exec.Cmd {
 	command := exec.CommandContext(w.Context(), "tofu", strings.Fields(commandLine)...)
 	command.Dir = w.directory
 	command.Env = append(
@@ -74,6 +73,12 @@ func (w *workspace) runTofu(exitCode int, commandLine string, fragments ...strin
 		"TF_INPUT=0",
 		"TF_CLI_CONFIG_FILE="+os.DevNull,
 	)
+	return command
+}
+
+func (w *workspace) runTofu(exitCode int, commandLine string, fragments ...string) {
+	w.Helper()
+	command := w.newTofuCommand(commandLine)
 	output, err := command.CombinedOutput()
 	if command.ProcessState.ExitCode() != exitCode {
 		w.Fatalf("tofu %s: %v, expected the exit code %d:\n%s", commandLine, err, exitCode, output)
@@ -142,8 +147,14 @@ func TestOpenTofuAppliesChangesImportsAndDestroys(t *testing.T) {
 	validExample, err := os.ReadFile(filepath.Join(w.directory, "main.tf"))
 	testutil.RequireNoError(t, err)
 	w.example = string(validExample)
-	w.writeConfiguration(`"db/payments/**"`, `"db/pay*"`, `actions            = ["admin"]`, `action_sets = ["missing"]`)
-	w.runTofu(exitError, "apply -auto-approve", "Cannot update grantd_role", "Cannot update grantd_entitlement")
+	w.writeConfiguration(`"db/payments/**"`, `"db/pay*"`)
+	w.runTofu(exitError, "apply -auto-approve", "Cannot use grantd_role")
+	w.writeConfiguration(`"services/payments/**"`, `"services/pay*"`)
+	w.runTofu(exitError, "apply -auto-approve", "Cannot use grantd_grant")
+	w.writeConfiguration(`"services/payments/**"`, `"services/pay*"`, `"2099-01-01T00:00:00Z"`, `timeadd(timestamp(), "1h")`)
+	w.runTofu(exitError, "apply -auto-approve", "Cannot use grantd_grant")
+	w.writeConfiguration(`actions            = ["admin"]`, `action_sets = ["missing"]`)
+	w.runTofu(exitError, "apply -auto-approve", "Cannot update grantd_entitlement")
 	w.writeConfiguration()
 	w.runTofu(exitUnchanged, "plan -detailed-exitcode")
 

@@ -6,14 +6,30 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/server/authn"
+	"polaris.example/grantd/internal/wire"
 )
 
-// The methods in this file call the server as its admin, in this process. They need no Serve.
+// The methods in this file call the server in this process, by default as its admin. They need no Serve.
 
 // BatchWrite runs writes, which need no operation IDs.
 func (s *Server) BatchWrite(ctx context.Context, request *pb.BatchWriteRequest) (*pb.BatchWriteResponse, error) {
-	ctx = authn.WithCaller(ctx, newCaller(adminSubject, nil))
-	response, err := s.backend.CallMethod(ctx, pb.PermissionService_BatchWrite_FullMethodName, request)
+	return s.NewWriter(adminSubject, nil).BatchWrite(ctx, request)
+}
+
+// Writer writes to a Server as any caller.
+type Writer struct {
+	server *Server
+	caller *wire.Caller
+}
+
+// NewWriter returns a Writer whose credential has subject and groups.
+func (s *Server) NewWriter(subject string, groups []string) Writer {
+	return Writer{s, newCaller(subject, groups)}
+}
+
+// BatchWrite runs writes, which need no operation IDs.
+func (w Writer) BatchWrite(ctx context.Context, request *pb.BatchWriteRequest) (*pb.BatchWriteResponse, error) {
+	response, err := w.server.backend.CallMethod(authn.WithCaller(ctx, w.caller), pb.PermissionService_BatchWrite_FullMethodName, request)
 	batch, _ := response.(*pb.BatchWriteResponse)
 	return batch, err
 }

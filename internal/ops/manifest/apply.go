@@ -1,6 +1,7 @@
 package manifest
 
 import (
+	"cmp"
 	"context"
 	"regexp"
 	"strconv"
@@ -10,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/client"
 	"polaris.example/grantd/internal/model/apierror"
 )
 
@@ -20,22 +22,27 @@ const (
 	maxBatchDenyRuleCount = 25
 	// maxBatchBytes leaves room for one write of the largest size below the limit of a request.
 	maxBatchBytes        = 1 << 20
+	maxAtomicBytes       = maxBatchBytes / 4
 	concurrentBatchCount = 4
 )
 
 type plannedWrite struct {
 	change *Change
 	write  *pb.Write
+	// direction is set in phaseRedefine and phaseRedeny.
+	direction direction
+	// narrowingPart is the removal of those actions that a put of an action set drops.
+	narrowingPart *pb.Write
 }
 
 func (p *Plan) addWrite(target phase, change *Change, write *pb.Write) {
-	p.writesByPhase[target] = append(p.writesByPhase[target], plannedWrite{change, write})
+	p.writesByPhase[target] = append(p.writesByPhase[target], plannedWrite{change: change, write: write})
 }
 
 // CountWrites returns the number of writes that Apply sends.
 func (p *Plan) CountWrites() (writeCount int) {
-	for _, writes := range p.writesByPhase {
-		writeCount += len(writes)
+	for _, current := range p.steps {
+		writeCount += len(current.writes)
 	}
 	return writeCount
 }
@@ -51,8 +58,12 @@ type Writer interface {
 // Result describes the writes that have succeeded, also after an error.
 type Result struct {
 	WriteCount int
-	// GrantID is that of one created or renewed grant.
-	GrantID string
+	// RecordID is that of one created or renewed grant or membership.
+	RecordID string
+	// Warnings name the removed members that still belong to their groups.
+	Warnings []string
+	// HasUnknownOutcome is true if a further write may have succeeded, or may yet succeed.
+	HasUnknownOutcome bool
 }
 
 type application struct {
@@ -66,7 +77,7 @@ type application struct {
 // Apply sends the writes, and stops at the first step with a failure. A new plan then continues from what has succeeded.
 func (p *Plan) Apply(ctx context.Context, writer Writer) (Result, error) {
 	a := &application{writer: writer}
-	for _, current := range p.listSteps() {
+	for _, current := range p.steps {
 		if current.isAtomic {
 			a.sendBatch(ctx, current.writes, true)
 			continue
@@ -110,23 +121,31 @@ func (a *application) sendBatch(ctx context.Context, batch []plannedWrite, isAto
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if err != nil {
+		a.result.HasUnknownOutcome = a.result.HasUnknownOutcome || client.AsError(err).Reason == client.ReasonOutcomeUnknown
 		a.errors.addError(0, "%w", err)
 		return
 	}
 	for index, result := range response.GetResults() {
 		failure := apierror.FromProto(result.GetError())
+		a.result.HasUnknownOutcome = a.result.HasUnknownOutcome || failure != nil && failure.Reason == client.ReasonOutcomeUnknown
 		switch {
 		case failure == nil:
-			a.result.WriteCount++
-			if grant := result.GetGrant(); grant != nil {
-				a.result.GrantID = grant.GrantId
-			}
+			a.addSuccess(batch[index].change, result)
 		case isAtomic:
 			a.addAtomicFailure(batch, failure)
 			return
 		default:
 			a.errors.addError(batch[index].change.Line, "%s: %w", batch[index].change.Key, failure)
 		}
+	}
+}
+
+func (a *application) addSuccess(change *Change, result *pb.WriteResult) {
+	a.result.WriteCount++
+	a.result.RecordID = cmp.Or(result.GetGrant().GetGrantId(), result.GetMembership().GetMembershipId(), a.result.RecordID)
+	if path := result.GetRemoval().GetRemainingPath(); len(path) == 1 && change.Action == Delete && change.item.Kind == Membership {
+		a.result.Warnings = append(a.result.Warnings,
+			change.Key+` is deleted, but another owner's record keeps the member in the group; "grantd group remove-member" ends all`)
 	}
 }
 

@@ -1,16 +1,25 @@
 package manifest
 
-import "slices"
+import (
+	"slices"
+
+	"polaris.example/grantd/internal/model/writekind"
+)
 
 // phase is a class of a plan's writes. No write depends on another of its phase.
 type phase int
 
 const (
 	phaseClaim phase = iota
-	// phaseClear removes what would make a later write fail.
+	// phaseExtendDeny renews deny rules. They must not expire before the grants that they restrict, even if a later write is refused.
+	phaseExtendDeny
+	// phaseClear removes what would make a later write fail, and the requesters whom entitlements lose.
 	phaseClear
+	// phaseEmptySharedSet empties the pruned action sets through which others' records give access.
+	phaseEmptySharedSet
+	// phaseReservePrefix adds the role scopes with a name prefix. A group belongs to a tenant only if it is created after them.
+	phaseReservePrefix
 	phaseGroups
-	phaseRenew
 	// phaseDefine creates action sets.
 	phaseDefine
 	// phaseRedefine puts conditions, and changes action sets. It can add access through any grant.
@@ -24,10 +33,16 @@ const (
 	phaseRevoke
 	phaseRemoveMember
 	phaseUndeny
-	// phaseAuthorize has the entitlements, the roles and the administrators of groups.
+	// phaseEntitle updates entitlements.
+	phaseEntitle
+	// phaseRenew extends grants and memberships, which adds access in the future.
+	phaseRenew
+	// phaseAuthorize has the new entitlements, the roles and the administrators of groups.
 	phaseAuthorize
+	// phaseTransfer removes a former owner's memberships, which those of the new owner have replaced.
+	phaseTransfer
 	phaseRemoveRole
-	// phaseDelete deletes groups and empties action sets, which also ends the access of records that the plan does not own.
+	// phaseDelete deletes the groups and empties the action sets that give no access any more.
 	phaseDelete
 	phaseRelease
 	phaseCount
@@ -39,31 +54,79 @@ type step struct {
 	isAtomic bool
 }
 
+// direction says how the put of a definition changes access.
+type direction int
+
+const (
+	// mixed can both add and remove access.
+	mixed direction = iota
+	narrowing
+	widening
+)
+
+func (p *Plan) hasWrites(phases ...phase) bool {
+	return slices.ContainsFunc(phases, func(current phase) bool { return len(p.writesByPhase[current]) > 0 })
+}
+
+func (p *Plan) listWrites(phases ...phase) (writes []plannedWrite) {
+	for _, current := range phases {
+		writes = append(writes, p.writesByPhase[current]...)
+	}
+	return writes
+}
+
 // listSteps orders the phases so that no intermediate state allows what neither the present state nor the planned one allows.
-func (p *Plan) listSteps() []step {
-	hasWrites := func(phases ...phase) bool {
-		return slices.ContainsFunc(phases, func(current phase) bool { return len(p.writesByPhase[current]) > 0 })
-	}
+// The writes that remove access come first, then those that must be atomic, and then those that add access.
+func (p *planner) listSteps() []step {
 	undeny, lateUndeny := []phase{phaseUndeny}, []phase(nil)
-	if hasWrites(phaseAuthorize, phaseDelete) {
-		undeny, lateUndeny = nil, undeny // A deny rule may be all that restricts the access which those phases end.
+	if p.hasWrites(phaseEntitle) {
+		undeny, lateUndeny = nil, undeny // A deny rule may be all that restricts the requests which an update ends.
 	}
-	access := p.combinePhases(append(
+	writes := p.listWrites(append(
 		[]phase{phaseDefine, phaseRedefine, phaseRedeny, phaseDeny, phaseGrant, phaseAddMember, phaseRevoke, phaseRemoveMember}, undeny...)...)
-	// A new grant must reach no removed member, and a new member no revoked grant. A decision uses a single grant,
-	// so a grant can be created before its predecessor is revoked, unless a definition changes between them.
-	lateDeletions := []phase{phaseDelete}
-	switch isRedefining := hasWrites(phaseRedefine, phaseRedeny); {
-	case isRedefining && (len(access) > 1 || hasWrites(phaseDelete)): // An atomic batch cannot contain a deletion.
-		access = slices.Concat(p.separatePhases(phaseDefine, phaseDeny, phaseRemoveMember, phaseRevoke, phaseDelete),
-			p.combinePhases(phaseRedefine, phaseRedeny), p.separatePhases(phaseGrant, phaseAddMember), p.separatePhases(undeny...))
-		lateDeletions = nil
-	case len(access) > 1:
-		access = append(p.separatePhases(phaseDefine, phaseDeny, phaseRemoveMember, phaseGrant, phaseRevoke, phaseAddMember),
+	var access []step
+	switch {
+	case fitsAtomicBatch(writes) && !p.needsEntitlementsFirst && !p.skipsLock: // An atomic batch needs a clock too.
+		access = append([]step{{writes, len(writes) > 1}}, p.separatePhases(phaseEntitle)...)
+	case p.hasWrites(phaseRedefine, phaseRedeny):
+		access = slices.Concat(p.separatePhases(phaseDefine, phaseDeny, phaseRemoveMember, phaseRevoke), p.orderDefinitions(),
+			p.separatePhases(phaseEntitle, phaseGrant, phaseAddMember), p.separatePhases(undeny...))
+	default:
+		// A new grant must reach no removed member, and a new member no revoked grant. A decision uses a single grant,
+		// so a grant can be created before its predecessor is revoked, unless a definition changes between them.
+		access = append(p.separatePhases(phaseDefine, phaseDeny, phaseRemoveMember, phaseGrant, phaseRevoke, phaseEntitle, phaseAddMember),
 			p.separatePhases(undeny...)...)
 	}
-	return slices.Concat(p.separatePhases(phaseClaim, phaseClear, phaseGroups, phaseRenew), access,
-		p.separatePhases(slices.Concat([]phase{phaseAuthorize, phaseRemoveRole}, lateDeletions, lateUndeny, []phase{phaseRelease})...))
+	return slices.Concat(p.separatePhases(phaseClaim, phaseExtendDeny, phaseClear, phaseEmptySharedSet, phaseReservePrefix, phaseGroups),
+		access, p.separatePhases(lateUndeny...),
+		p.separatePhases(phaseRenew, phaseAuthorize, phaseTransfer, phaseRemoveRole, phaseDelete, phaseRelease))
+}
+
+// orderDefinitions returns the steps of phaseRedefine and phaseRedeny. It adds an error if they have no safe order.
+func (p *planner) orderDefinitions() []step {
+	writes := p.listWrites(phaseRedefine, phaseRedeny)
+	if fitsAtomicBatch(writes) {
+		return []step{{writes, len(writes) > 1}}
+	}
+	var removals []plannedWrite
+	writesByDirection := map[direction][]plannedWrite{}
+	for _, planned := range writes {
+		if planned.narrowingPart != nil {
+			removals = append(removals, plannedWrite{change: planned.change, write: planned.narrowingPart})
+		}
+		if planned.narrowingPart == nil || planned.direction != narrowing {
+			writesByDirection[planned.direction] = append(writesByDirection[planned.direction], planned)
+		}
+	}
+	atomicWrites := writesByDirection[mixed]
+	if !fitsAtomicBatch(atomicWrites) {
+		p.errors.addError(atomicWrites[0].change.Line, "%s and %d other action sets, conditions and deny rules each change in a way "+
+			"that can both add and remove access, and one atomic batch has at most %d writes and %d KiB; apply the change in parts",
+			atomicWrites[0].change.Key, len(atomicWrites)-1, maxAtomicWriteCount, maxAtomicBytes>>10)
+	}
+	return []step{
+		{writes: removals}, {writes: writesByDirection[narrowing]}, {atomicWrites, len(atomicWrites) > 1}, {writes: writesByDirection[widening]},
+	}
 }
 
 func (p *Plan) separatePhases(phases ...phase) (steps []step) {
@@ -73,21 +136,20 @@ func (p *Plan) separatePhases(phases ...phase) (steps []step) {
 	return steps
 }
 
-// combinePhases returns one atomic step if the writes of phases fit in one, and otherwise a step for each phase.
-func (p *Plan) combinePhases(phases ...phase) []step {
-	var writes []plannedWrite
+func fitsAtomicBatch(writes []plannedWrite) bool {
 	nestingCount, byteCount := 0, 0
-	for _, current := range phases {
-		writes = append(writes, p.writesByPhase[current]...)
-	}
 	for _, planned := range writes {
 		byteCount += planned.write.SizeVT()
 		if planned.write.GetAddMember().GetMemberGroup() != "" {
 			nestingCount++
 		}
 	}
-	if len(writes) > maxAtomicWriteCount || nestingCount > 1 || byteCount > maxBatchBytes/4 {
-		return p.separatePhases(phases...)
-	}
-	return []step{{writes, len(writes) > 1}}
+	return len(writes) <= maxAtomicWriteCount && nestingCount <= 1 && byteCount <= maxAtomicBytes
+}
+
+// onlyRemovesAccess ignores the releases of names, which come last.
+func (p *Plan) onlyRemovesAccess() bool {
+	return !slices.ContainsFunc(slices.Concat(p.writesByPhase[:phaseRelease]...), func(planned plannedWrite) bool {
+		return !writekind.IsRevocation(planned.write)
+	})
 }

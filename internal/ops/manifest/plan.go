@@ -7,11 +7,9 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	pb "polaris.example/grantd/api/grantdv1"
-	"polaris.example/grantd/internal/state/writes/accesscontrol"
 )
 
 // Action is what a change does to an object.
@@ -35,7 +33,9 @@ type Change struct {
 	// Effect names the consequences that the differences do not show.
 	Effect      string       `json:"effect,omitempty"`
 	Differences []Difference `json:"differences,omitempty"`
-	kind        *Kind
+	item        Item
+	// isRenewal marks a change that only moves the end of a grant or a membership.
+	isRenewal bool
 }
 
 // Options selects what a plan may change.
@@ -46,17 +46,32 @@ type Options struct {
 	Prune bool
 	// TakeOwnership accepts declared objects that have another owner.
 	TakeOwnership bool
+	// RestoreRevoked creates the declared grants and memberships again that somebody has revoked.
+	RestoreRevoked bool
+	// AcceptReusedNames gives the declared items to the present users of the subjects that SCIM has reused.
+	AcceptReusedNames bool
+	// AcceptedReuses is Plan.AcceptedReuses of an earlier plan, for a caller without an Owner.
+	AcceptedReuses map[string]uint64
+	// GrantLabel is stored as the owner of the new grants of a caller without an Owner.
+	GrantLabel string
 }
 
 // Plan has the writes that bring a State to a configuration.
 type Plan struct {
 	Changes []*Change `json:"changes"`
 	// Warnings name the declared items that the plan omits.
-	Warnings       []string `json:"warnings,omitempty"`
-	UnchangedCount int      `json:"unchanged_count"`
+	Warnings []string `json:"warnings,omitempty"`
+	// Withheld names the omitted items that wait for an admin's decision, so that the run must fail.
+	Withheld []string `json:"withheld,omitempty"`
+	// AcceptedReuses has the log index of the accepted reuse of each declared subject that SCIM has reused.
+	AcceptedReuses map[string]uint64 `json:"-"`
+	UnchangedCount int               `json:"unchanged_count"`
 	// UndeclaredCount counts the objects that only Options.Prune would delete.
 	UndeclaredCount int `json:"undeclared_count"`
 	writesByPhase   [phaseCount][]plannedWrite
+	steps           []step
+	// skipsLock is true if the cluster has no clock, which a Lock needs, and the plan only removes access.
+	skipsLock bool
 }
 
 type planner struct {
@@ -65,10 +80,22 @@ type planner struct {
 	state      *State
 	itemsByKey map[string][]Item
 	errors     errorList
+	// markers has the values that the plan needs under the keys of newMarkerKey.
+	markers map[string]string
+	// withheldRecordIDs has the revoked records whose items stay omitted.
+	withheldRecordIDs  map[string]bool
+	entitlementUpdates []entitlementUpdate
+	// deniedSets caches isNamedByDenyRule.
+	deniedSets map[string]bool
+	// needsEntitlementsFirst is true if an update of an entitlement must precede the new members of its groups.
+	needsEntitlementsFirst bool
 }
 
 func newPlanner(state *State, items []Item, options Options) *planner {
-	p := &planner{Plan: &Plan{Changes: []*Change{}}, Options: options, state: state, itemsByKey: map[string][]Item{}}
+	p := &planner{
+		Plan: &Plan{Changes: []*Change{}, AcceptedReuses: map[string]uint64{}}, Options: options, state: state,
+		itemsByKey: map[string][]Item{}, markers: map[string]string{}, withheldRecordIDs: map[string]bool{},
+	}
 	for _, item := range items {
 		key := item.GetKey()
 		if earlier := p.itemsByKey[key]; len(earlier) > 0 && item.Kind != Grant {
@@ -83,33 +110,52 @@ func newPlanner(state *State, items []Item, options Options) *planner {
 // NewPlan compares items with state. It changes neither.
 func NewPlan(state *State, items []Item, options Options) (*Plan, error) {
 	p := newPlanner(state, items, options)
+	p.acceptReuses()
 	for _, key := range slices.Sorted(maps.Keys(p.itemsByKey)) {
 		p.planKey(p.itemsByKey[key], state.recordsByKey[key])
 	}
 	if p.Owner != "" {
 		p.planUndeclared()
+		p.planTransfers()
+	}
+	p.planEntitlementUpdates()
+	if p.Owner != "" {
 		p.planOwners()
+		p.planMarkers()
 	}
 	slices.SortStableFunc(p.Changes, func(a, b *Change) int {
-		return cmp.Or(slices.Index(Kinds, a.kind)-slices.Index(Kinds, b.kind), a.Line-b.Line)
+		return cmp.Or(slices.Index(Kinds, a.item.Kind)-slices.Index(Kinds, b.item.Kind), a.Line-b.Line)
 	})
+	return p.finishPlan()
+}
+
+// finishPlan orders the writes.
+func (p *planner) finishPlan() (*Plan, error) {
+	p.steps = p.listSteps()
 	return p.Plan, p.errors.joinErrors()
+}
+
+// NewRenamingPlan creates the deny rule item, and deletes the one that previousState has for previous, in one atomic write.
+func NewRenamingPlan(state *State, item Item, previousState *State, previous Item) (*Plan, error) {
+	p := newPlanner(state, []Item{item}, Options{})
+	p.planKey([]Item{item}, nil)
+	p.planDeletions(previousState.recordsByKey[previous.GetKey()])
+	return p.finishPlan()
 }
 
 // NewDeletionPlan deletes the records that state has for the key of item.
 func NewDeletionPlan(state *State, item Item) (*Plan, error) {
 	p := newPlanner(state, nil, Options{})
 	p.planDeletions(state.recordsByKey[item.GetKey()])
-	return p.Plan, p.errors.joinErrors()
+	return p.finishPlan()
 }
 
 // planKey takes the items and the records of one key.
 func (p *planner) planKey(items []Item, records []Record) {
-	changeCount, first := len(p.Changes), items[0]
+	reportedCount, first := p.countReportedItems(), items[0]
 	switch items = slices.DeleteFunc(slices.Clone(items), p.omitItem); {
 	case len(items) == 0:
-		// The name of an expired deny rule may since have been put by hand, and that rule's deletion would add access.
-		if first.Kind != DenyRule || p.Owner == "" || p.Prune && p.state.ownersByKey[first.GetKey()] == p.Owner {
+		if first.Kind != DenyRule || p.Owner == "" || p.hasMovedEnd(first) {
 			p.planDeletions(records)
 		}
 		return
@@ -121,18 +167,21 @@ func (p *planner) planKey(items []Item, records []Record) {
 	default:
 		p.planNamedItem(items[0], records)
 	}
-	if len(p.Changes) == changeCount {
+	if p.countReportedItems() == reportedCount {
 		p.UnchangedCount++
 	}
 }
 
+func (p *planner) countReportedItems() int { return len(p.Changes) + len(p.Warnings) + len(p.Withheld) }
+
 // omitItem is true for an item that the cluster must refuse through no fault of the file. It must not block the other changes.
 func (p *planner) omitItem(item Item) bool {
-	switch end := p.resolveValidity(item).end; {
-	case !end.IsZero() && !end.After(p.state.getTime()):
+	switch {
+	case p.state.isExpired(item):
 		p.addWarning(item, "its end has passed")
 	case item.Kind.hasOwnerField() && p.state.isSuspended(item.GetText("subject")):
-		p.addWarning(item, "its subject is suspended")
+		p.isRevokedByHand(item) // Its marker keeps the item omitted after a reinstatement.
+		p.addWarning(item, suspendedCause)
 	default:
 		return false
 	}
@@ -140,15 +189,20 @@ func (p *planner) omitItem(item Item) bool {
 }
 
 func (p *planner) addWarning(item Item, cause string) {
-	warning := fmt.Sprintf("%s is omitted, because %s", item.GetKey(), cause)
+	p.Warnings = append(p.Warnings, formatOmission(item, item.GetKey(), cause))
+}
+
+// formatOmission takes the key of item, or a part of item, as name.
+func formatOmission(item Item, name, cause string) string {
+	text := fmt.Sprintf("%s is omitted, because %s", name, cause)
 	if item.Line != 0 {
-		warning = fmt.Sprintf("line %d: %s", item.Line, warning)
+		text = fmt.Sprintf("line %d: %s", item.Line, text)
 	}
-	p.Warnings = append(p.Warnings, warning)
+	return text
 }
 
 func (p *planner) addChange(action Action, item Item, differences []Difference) *Change {
-	change := &Change{Action: action, Key: item.GetKey(), Line: item.Line, Differences: differences, kind: item.Kind}
+	change := &Change{Action: action, Key: item.GetKey(), Line: item.Line, Differences: differences, item: item}
 	p.Changes = append(p.Changes, change)
 	return change
 }
@@ -168,47 +222,14 @@ func (p *planner) planUndeclared() {
 	keys := slices.DeleteFunc(slices.Collect(maps.Keys(p.state.recordsByKey)), func(key string) bool { return !p.isUndeclared(key) })
 	slices.Sort(keys)
 	for _, key := range keys {
-		if p.Prune {
+		switch {
+		case p.state.provisionedKeys[key]:
+			p.Warnings = append(p.Warnings, key+" is no longer declared, and stays, because SCIM manages it")
+		case p.Prune:
 			p.planDeletions(p.state.recordsByKey[key])
-		} else {
+		default:
 			p.UndeclaredCount += len(p.state.recordsByKey[key])
 		}
-	}
-}
-
-// planOwners claims each name before its object is created, and releases it after the deletion. An interrupted apply thus loses none.
-func (p *planner) planOwners() {
-	claimsByPreviousOwner, releasedKeys := map[string][]string{}, []string(nil)
-	for key, items := range p.itemsByKey {
-		switch owner := p.state.ownersByKey[key]; {
-		case items[0].Kind.hasOwnerField() || owner == p.Owner || p.isExpired(items[0]):
-		case owner != "" && !p.TakeOwnership:
-			p.errors.addError(items[0].Line, "%s belongs to the file with the owner %q; remove it from this file, or give --take-ownership",
-				key, owner)
-		case len(p.state.recordsByKey[key]) > 0:
-			p.addChange(Adopt, items[0], []Difference{{"owner", omitValues([]string{owner}, []string{""}), []string{p.Owner}}})
-			fallthrough
-		default:
-			claimsByPreviousOwner[owner] = append(claimsByPreviousOwner[owner], key)
-		}
-	}
-	for key, owner := range p.state.ownersByKey {
-		isDeclared := len(p.itemsByKey[key]) > 0 && !p.isExpired(p.itemsByKey[key][0])
-		if owner == p.Owner && !isDeclared && (p.Prune || len(p.state.recordsByKey[key]) == 0) {
-			releasedKeys = append(releasedKeys, key)
-		}
-	}
-	for previousOwner, keys := range claimsByPreviousOwner {
-		p.addOwnerWrites(phaseClaim, keys, previousOwner, p.Owner)
-	}
-	p.addOwnerWrites(phaseRelease, releasedKeys, p.Owner, "")
-}
-
-func (p *planner) addOwnerWrites(target phase, keys []string, previousOwner, owner string) {
-	slices.Sort(keys)
-	for chunk := range slices.Chunk(keys, accesscontrol.MaxOwnedItemCount) {
-		request := &pb.SetOwnerRequest{Items: chunk, Owner: owner, PreviousOwner: previousOwner}
-		p.addWrite(target, &Change{Key: "owner " + p.Owner}, &pb.Write{Operation: &pb.Write_SetOwner{SetOwner: request}})
 	}
 }
 
@@ -224,38 +245,37 @@ func (p *planner) planDeletions(records []Record) {
 			change.Differences = listDifferences(flattenSpec(spec), nil, slices.Concat(Grant.KeyFields, validityFields)...)
 			p.addRevoke(change, record)
 		case *pb.AddMemberRequest:
-			// Another change may nest the two groups the other way round.
-			p.addMemberRemoval(map[bool]phase{true: phaseClear, false: phaseRemoveMember}[spec.MemberGroup != ""], change, spec, p.Owner)
+			p.markEnded(records...)
+			if !p.isRemovedWithGroup(record.Item) {
+				p.addMemberRemoval(getRemovalPhase(spec), change, spec, p.Owner)
+			}
 		default:
 			p.planNamedDeletion(change, record)
 		}
 	}
 }
 
-// NewTrialPlan creates items in an empty cluster, after the groups, action sets and conditions of state that they may refer to.
-// Applying it to a state machine in memory finds the invalid items before the real cluster changes.
-func NewTrialPlan(state *State, items []Item, options Options) (*Plan, error) {
-	p, empty := newPlanner(state, items, options), newState()
-	empty.Caller, items = state.Caller, slices.Clone(items)
-	for key, records := range state.recordsByKey {
-		if len(p.itemsByKey[key]) > 0 || p.Prune && p.isUndeclared(key) {
-			continue
-		}
-		var stub proto.Message
-		switch spec := records[0].Spec.(type) {
-		case *pb.Group:
-			stub = &pb.Group{Name: spec.Name}
-		case *pb.ActionSet:
-			stub = spec
-		case *pb.Condition:
-			stub = &pb.Condition{Name: spec.Name, Expression: "true"}
-		default:
-			continue
-		}
-		items = append(items, Item{Kind: records[0].Kind, Spec: stub})
+// getRemovalPhase removes a nesting early, because another change may nest the two groups the other way round.
+func getRemovalPhase(membership *pb.AddMemberRequest) phase {
+	if membership.MemberGroup != "" {
+		return phaseClear
 	}
-	return NewPlan(empty, items, Options{})
+	return phaseRemoveMember
 }
+
+// isPruned reports whether the plan deletes the object with key.
+func (p *planner) isPruned(key string) bool {
+	return p.Prune && p.isUndeclared(key) && !p.state.provisionedKeys[key]
+}
+
+// isRemovedWithGroup reports whether the deletion of the group of membership also removes others' records of that member.
+func (p *planner) isRemovedWithGroup(membership Item) bool {
+	group := membership.GetText("group")
+	_, isShared := slices.BinarySearchFunc(p.state.foreignMembersByGroup[group], membership, compareKeys)
+	return isShared && p.isPruned(newNamedKey(Group, group))
+}
+
+func compareKeys(a, b Item) int { return cmp.Compare(a.GetKey(), b.GetKey()) }
 
 // PlanWithFixtures creates the items and the fixtures of f in an empty cluster whose time is now.
 func (f *File) PlanWithFixtures(now time.Time) (*Plan, error) {

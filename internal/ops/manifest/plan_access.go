@@ -1,6 +1,7 @@
 package manifest
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -19,6 +20,9 @@ const (
 	// minRenewableTime is what must remain of a record, so that it cannot expire between the plan and its renewal.
 	minRenewableTime = 10 * time.Second
 
+	// minCreatableTime is what must remain until a fixed end, so that it cannot pass between the plan and the creation.
+	minCreatableTime = time.Second
+
 	delegationsEffect = "ends what was delegated through it"
 )
 
@@ -33,9 +37,9 @@ type validity struct {
 }
 
 // resolveValidity raises the start to the cluster's time, because all earlier starts have the same effect.
-func (p *planner) resolveValidity(item Item) validity {
+func (s *State) resolveValidity(item Item) validity {
 	request, hasValidity := item.Spec.(entity.ValidityRequest)
-	result := validity{start: p.state.getTime()}
+	result := validity{start: s.getTime()}
 	if !hasValidity {
 		return result
 	}
@@ -54,14 +58,17 @@ func (p *planner) resolveValidity(item Item) validity {
 	return result
 }
 
-func (p *planner) isExpired(item Item) bool {
-	end := p.resolveValidity(item).end
-	return !end.IsZero() && !end.After(p.state.getTime())
+func (s *State) isExpired(item Item) bool {
+	declared, now := s.resolveValidity(item), s.getTime()
+	if declared.ttl == 0 && len(s.recordsByKey[item.GetKey()]) == 0 {
+		now = now.Add(minCreatableTime)
+	}
+	return !declared.end.IsZero() && !declared.end.After(now)
 }
 
 // compareValidity returns no differences if record lasts as item declares. A ttl is renewed once half of it has passed.
-func (p *planner) compareValidity(item Item, record Record) (differences []Difference, isRenewable bool) {
-	declared, present := p.resolveValidity(item), p.resolveValidity(record.Item)
+func (s *State) compareValidity(item Item, record Record) (differences []Difference, isRenewable bool) {
+	declared, present := s.resolveValidity(item), s.resolveValidity(record.Item)
 	newDifference := func(field string, previous, next time.Time) Difference {
 		return Difference{field, []string{previous.Format(time.RFC3339Nano)}, []string{next.Format(time.RFC3339Nano)}}
 	}
@@ -72,7 +79,7 @@ func (p *planner) compareValidity(item Item, record Record) (differences []Diffe
 		differences = append(differences, newDifference("not_before", present.start, declared.start))
 	}
 	shortfall := declared.end.Sub(present.end)
-	isRenewable = len(differences) == 0 && shortfall > 0 && present.end.Sub(p.state.getTime()) > minRenewableTime
+	isRenewable = len(differences) == 0 && shortfall > 0 && present.end.Sub(s.getTime()) > minRenewableTime
 	if declared.ttl == 0 && shortfall != 0 {
 		differences = append(differences, newDifference("expires_at", present.end, declared.end))
 	} else if shortfall > declared.ttl/2 || shortfall < -timeTolerance {
@@ -82,22 +89,18 @@ func (p *planner) compareValidity(item Item, record Record) (differences []Diffe
 }
 
 func findLastEnding(records []Record) Record {
-	getEnd := func(record Record) time.Time {
-		if request, hasValidity := record.Spec.(entity.ValidityRequest); hasValidity {
-			return request.GetExpiresAt().AsTime()
-		}
-		return time.Time{}
-	}
-	return slices.MaxFunc(records, func(a, b Record) int { return getEnd(a).Compare(getEnd(b)) })
+	return slices.MaxFunc(records, func(a, b Record) int { return a.getEnd().Compare(b.getEnd()) })
 }
 
 func (p *planner) addRenewal(item Item, request *pb.RenewRequest, differences []Difference) {
-	if declared := p.resolveValidity(item); declared.ttl != 0 {
+	if declared := p.state.resolveValidity(item); declared.ttl != 0 {
 		request.Ttl = durationpb.New(declared.ttl)
 	} else {
 		request.ExpiresAt = timestamppb.New(declared.end)
 	}
-	p.addWrite(phaseRenew, p.addChange(Update, item, differences), &pb.Write{Operation: &pb.Write_Renew{Renew: request}})
+	change := p.addChange(Update, item, differences)
+	change.isRenewal = true
+	p.addWrite(phaseRenew, change, &pb.Write{Operation: &pb.Write_Renew{Renew: request}})
 }
 
 func (p *planner) planMembership(item Item, records []Record) {
@@ -105,16 +108,18 @@ func (p *planner) planMembership(item Item, records []Record) {
 	request.Owner = p.Owner
 	write := &pb.Write{Operation: &pb.Write_AddMember{AddMember: request}}
 	if len(records) == 0 {
-		p.addWrite(phaseAddMember, p.addCreation(item), write)
+		if !p.withholdCreation(item) {
+			p.addWrite(phaseAddMember, p.addCreation(item), write)
+		}
 		return
 	}
 	record := findLastEnding(records)
-	differences, isRenewable := p.compareValidity(item, record)
+	differences, isRenewable := p.state.compareValidity(item, record)
 	// Two concurrent applies can leave a second record that starts before the declared one.
 	for _, other := range records {
-		if p.resolveValidity(other.Item).start.Before(p.resolveValidity(record.Item).start) &&
-			p.resolveValidity(item).start.After(p.state.getTime()) {
-			differences, _ = p.compareValidity(item, other)
+		if p.state.resolveValidity(other.Item).start.Before(p.state.resolveValidity(record.Item).start) &&
+			p.state.resolveValidity(item).start.After(p.state.getTime()) {
+			differences, _ = p.state.compareValidity(item, other)
 			isRenewable = false
 		}
 	}
@@ -125,6 +130,7 @@ func (p *planner) planMembership(item Item, records []Record) {
 	default:
 		change := p.addChange(Replace, item, differences)
 		change.Effect = delegationsEffect
+		p.markEnded(records...)
 		p.addMemberRemoval(phaseClear, change, request, p.Owner)
 		p.addWrite(phaseAddMember, change, write)
 	}
@@ -141,6 +147,7 @@ func (p *planner) addMemberRemoval(target phase, change *Change, member entity.M
 }
 
 func (p *planner) addRevoke(change *Change, record Record) {
+	p.markEnded(record)
 	p.addWrite(phaseRevoke, change, &pb.Write{Operation: &pb.Write_Revoke{Revoke: &pb.RevokeRequest{GrantId: record.ID}}})
 }
 
@@ -166,7 +173,7 @@ func (p *planner) planGrants(items []Item, records []Record) {
 			}
 			content := getGrantContent(item)
 			for index, record := range recordsByContent[content] {
-				switch differences, isRenewable := p.compareValidity(item, record); {
+				switch differences, isRenewable := p.state.compareValidity(item, record); {
 				case len(differences) == 0:
 					p.UnchangedCount++
 				case isRenewable && acceptsRenewal:
@@ -182,9 +189,12 @@ func (p *planner) planGrants(items []Item, records []Record) {
 	}
 	records = slices.DeleteFunc(slices.Clone(records), func(record Record) bool { return isMatched[record.ID] })
 	for _, item := range items {
+		if p.withholdCreation(item) {
+			continue
+		}
 		var change *Change
 		if len(records) > 0 {
-			differences, _ := p.compareValidity(item, records[0])
+			differences, _ := p.state.compareValidity(item, records[0])
 			change = p.addChange(Replace, item,
 				append(listDifferences(flattenSpec(records[0].Spec), flattenSpec(item.Spec), validityFields...), differences...))
 			if records[0].Spec.(*pb.GrantRequest).DelegationDepth > 0 {
@@ -196,7 +206,7 @@ func (p *planner) planGrants(items []Item, records []Record) {
 			change = p.addCreation(item)
 		}
 		request := proto.CloneOf(item.Spec.(*pb.GrantRequest))
-		request.Owner = p.Owner
+		request.Owner = cmp.Or(p.Owner, p.GrantLabel)
 		p.addWrite(phaseGrant, change, &pb.Write{Operation: &pb.Write_Grant{Grant: request}})
 	}
 	p.planDeletions(records)

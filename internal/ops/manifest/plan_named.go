@@ -11,8 +11,6 @@ import (
 	"polaris.example/grantd/internal/state/entity"
 )
 
-const entitlementEffect = "ends its pending requests and its running access"
-
 func (p *planner) planNamedItem(item Item, records []Record) {
 	if slices.ContainsFunc(records, func(record Record) bool { return record.isDormant }) {
 		p.addWarning(item, `the role is dormant until "grantd person confirm"`)
@@ -20,10 +18,19 @@ func (p *planner) planNamedItem(item Item, records []Record) {
 	}
 	var change *Change
 	var present proto.Message
-	if len(records) == 0 {
+	if len(records) > 0 {
+		present = records[0].Spec
+	}
+	item, isUsable := p.resolvePrincipals(item, present)
+	if !isUsable || item.Kind == Role && present == nil && p.withholdCreation(item) {
+		return
+	}
+	if item.Kind == DenyRule {
+		p.markDeclaredEnd(item)
+	}
+	if present == nil {
 		change = p.addCreation(item)
 	} else {
-		present = records[0].Spec
 		differences := p.compareNamedItem(item, records[0])
 		if entitlement, _ := present.(*pb.Entitlement); len(differences) == 0 && p.findRecreatedGroup(entitlement) == "" {
 			return
@@ -35,25 +42,13 @@ func (p *planner) planNamedItem(item Item, records []Record) {
 		group, _ := present.(*pb.Group)
 		p.planGroup(change, spec, group)
 	case *pb.ActionSet:
-		if p.state.deletedKeys[change.Key] {
-			p.errors.addError(item.Line, "%s was deleted, and the name of an action set is never used again; choose another name", change.Key)
-		}
-		request := &pb.ActionSetRequest{Name: spec.Name, Actions: spec.Actions}
-		target := phaseDefine
-		if present != nil {
-			target = phaseRedefine
-		}
-		p.addWrite(target, change, &pb.Write{Operation: &pb.Write_PutActionSet{PutActionSet: request}})
+		set, _ := present.(*pb.ActionSet)
+		p.planActionSet(change, spec, set)
 	case *pb.Condition:
-		request := &pb.PutConditionRequest{Name: spec.Name, Expression: spec.Expression, RequiredGroups: spec.RequiredGroups}
-		// Putting a deleted condition again restores the grants that name it.
-		p.addWrite(phaseRedefine, change, &pb.Write{Operation: &pb.Write_PutCondition{PutCondition: request}})
+		p.planCondition(change, spec, present != nil)
 	case *pb.PutDenyRuleRequest:
-		target := phaseDeny
-		if present != nil || len(spec.ActionSets) > 0 {
-			target = phaseRedeny
-		}
-		p.addWrite(target, change, &pb.Write{Operation: &pb.Write_PutDenyRule{PutDenyRule: spec}})
+		rule, _ := present.(*pb.PutDenyRuleRequest)
+		p.planDenyRule(change, spec, rule)
 	case *pb.Entitlement:
 		entitlement, _ := present.(*pb.Entitlement)
 		p.planEntitlement(change, spec, entitlement)
@@ -75,7 +70,7 @@ func (p *planner) compareNamedItem(item Item, record Record) []Difference {
 		// A stored rule also lists the actions of its sets.
 		setActions := p.listSetActions(spec.ActionSets)
 		declared["actions"], present["actions"] = omitValues(declared["actions"], setActions), omitValues(present["actions"], setActions)
-		differences, _ := p.compareValidity(item, record)
+		differences, _ := p.state.compareValidity(item, record)
 		return append(listDifferences(present, declared, "ttl", "expires_at", "not_before"), differences...)
 	}
 	return listDifferences(present, declared)
@@ -159,34 +154,6 @@ func (p *planner) findRecreatedGroup(entitlement *pb.Entitlement) string {
 	return ""
 }
 
-// planEntitlement takes nil for an entitlement that does not exist.
-func (p *planner) planEntitlement(change *Change, declared, present *pb.Entitlement) {
-	isChanged := func(field string) bool {
-		return slices.ContainsFunc(change.Differences, func(difference Difference) bool { return difference.Field == field })
-	}
-	switch group := p.findRecreatedGroup(present); {
-	case present == nil:
-	case group != "" || isChanged("action_sets") || len(present.ActionSets) > 0 && isChanged("actions"):
-		change.Action, change.Effect = Replace, entitlementEffect
-		if group != "" {
-			change.Effect += ", because it names the deleted " + newNamedKey(Group, group)
-		}
-		p.addEntitlementRevocation(change, present)
-	default:
-		declared.EntitlementId, declared.Revision = present.EntitlementId, present.Revision
-		request := &pb.UpdateEntitlementRequest{Entitlement: declared}
-		p.addWrite(phaseAuthorize, change, &pb.Write{Operation: &pb.Write_UpdateEntitlement{UpdateEntitlement: request}})
-		return
-	}
-	request := &pb.CreateEntitlementRequest{Entitlement: declared}
-	p.addWrite(phaseAuthorize, change, &pb.Write{Operation: &pb.Write_CreateEntitlement{CreateEntitlement: request}})
-}
-
-func (p *planner) addEntitlementRevocation(change *Change, present *pb.Entitlement) {
-	request := &pb.RevokeEntitlementRequest{Entitlement: present.EntitlementId}
-	p.addWrite(phaseClear, change, &pb.Write{Operation: &pb.Write_RevokeEntitlement{RevokeEntitlement: request}})
-}
-
 // planRole takes nil for a binding that does not exist. It removes a changed scope first, because AddRole never narrows one.
 func (p *planner) planRole(change *Change, declared, present *pb.RoleBinding) {
 	listMissing := func(scopes, others []*pb.RoleScope) []*pb.RoleScope {
@@ -215,7 +182,11 @@ func (p *planner) planRole(change *Change, declared, present *pb.RoleBinding) {
 	for _, scope := range listMissing(declared.Scopes, present.GetScopes()) {
 		request := newRoleRequest(declared)
 		request.Scopes, request.MaxTtl, request.NamePrefix = []string{scope.Resource}, scope.MaxTtl, scope.NamePrefix
-		p.addWrite(phaseAuthorize, change, &pb.Write{Operation: &pb.Write_AddRole{AddRole: request}})
+		target := phaseAuthorize
+		if scope.NamePrefix != "" {
+			target = phaseReservePrefix
+		}
+		p.addWrite(target, change, &pb.Write{Operation: &pb.Write_AddRole{AddRole: request}})
 	}
 }
 
@@ -227,12 +198,21 @@ func (p *planner) planNamedDeletion(change *Change, record Record) {
 	switch spec := record.Spec.(type) {
 	case *pb.Group:
 		change.Effect = "ends all of its memberships and grants, whoever created them"
+		// The group then gives no access, so its deletion can follow the additions that replace it.
+		for _, foreign := range p.state.foreignMembersByGroup[spec.Name] {
+			membership := foreign.Spec.(*pb.AddMemberRequest)
+			p.addMemberRemoval(getRemovalPhase(membership), change, membership, "")
+		}
 		p.addWrite(phaseDelete, change, &pb.Write{Operation: &pb.Write_DeleteGroup{DeleteGroup: &pb.DeleteGroupRequest{Group: spec.Name}}})
 	case *pb.ActionSet:
 		// DeleteActionSet would retire the name for good.
 		change.Effect = "removes its actions from every grant that names it"
 		request := &pb.ActionSetRequest{Name: spec.Name, Actions: spec.Actions}
-		p.addWrite(phaseDelete, change, &pb.Write{Operation: &pb.Write_RemoveActions{RemoveActions: request}})
+		target := phaseDelete
+		if p.state.sharedSetKeys[change.Key] {
+			target = phaseEmptySharedSet
+		}
+		p.addWrite(target, change, &pb.Write{Operation: &pb.Write_RemoveActions{RemoveActions: request}})
 	case *pb.Condition:
 		change.Effect = "the grants that name it allow nothing"
 		request := &pb.DeleteConditionRequest{Name: spec.Name}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -14,6 +15,7 @@ import (
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/client"
 	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/state/entity"
 	"polaris.example/grantd/internal/state/queries"
 )
 
@@ -26,12 +28,29 @@ type Record struct {
 	ID string
 	// isDormant marks a role that waits for "grantd person confirm". Adding it again would confirm it.
 	isDormant bool
+	// owner, createdIndex and isRevoked are those of a grant or a membership.
+	owner        string
+	createdIndex uint64
+	isRevoked    bool
+}
+
+// GetOwner returns the label of a grant or a membership.
+func (r Record) GetOwner() string { return r.owner }
+
+// getEnd returns the zero time for a record without a validity.
+func (r Record) getEnd() time.Time {
+	if request, hasValidity := r.Spec.(entity.ValidityRequest); hasValidity {
+		return request.GetExpiresAt().AsTime()
+	}
+	return time.Time{}
 }
 
 // State is the part of a cluster that a plan depends on. Its lists are read one after another, not at one log index.
 type State struct {
 	// Caller has the cluster's time.
-	Caller       *pb.WhoAmIResponse
+	Caller *pb.WhoAmIResponse
+	// status is nil if the replica did not give it.
+	status       *pb.GetStatusResponse
 	recordsByKey map[string][]Record
 	ownersByKey  map[string]string
 	// deletedKeys has the groups and action sets that were deleted.
@@ -43,17 +62,45 @@ type State struct {
 	suspendedSubjects      map[string]bool
 	// anyCaseSuspensions has, in lower case, the subjects whose suspension applies to all their spellings.
 	anyCaseSuspensions map[string]bool
+	// unconfirmedSubjects has, in lower case, the subjects that wait for "grantd person confirm".
+	unconfirmedSubjects map[string]bool
+	// reuseIndexesBySubject has the declared subjects that SCIM has given to another user.
+	reuseIndexesBySubject map[string]uint64
+	// provisionedKeys has the groups of SCIM among those that are declared or owned.
+	provisionedKeys map[string]bool
+	// emptiedKeys has the action sets without actions.
+	emptiedKeys map[string]bool
+	// endedRecordsByKey has the owner's revoked and expired grants and memberships that the cluster retains.
+	endedRecordsByKey map[string][]Record
+	// foreignRecordsByKey has the grants and memberships that other files have under the declared keys.
+	foreignRecordsByKey map[string][]Record
+	// foreignMembersByGroup has the memberships that others have added to the groups that the owner no longer declares.
+	foreignMembersByGroup map[string][]Item
+	// sharedSetKeys has the action sets that the owner no longer declares, and that others' records may name.
+	sharedSetKeys map[string]bool
 }
 
 func newState() *State {
 	return &State{
 		recordsByKey: map[string][]Record{}, ownersByKey: map[string]string{}, deletedKeys: map[string]bool{},
 		formerMembersByGroup: map[string][]*pb.Membership{}, suspendedSubjects: map[string]bool{}, anyCaseSuspensions: map[string]bool{},
-		entitlementKeysByGroup: map[string][]string{},
+		entitlementKeysByGroup: map[string][]string{}, unconfirmedSubjects: map[string]bool{}, reuseIndexesBySubject: map[string]uint64{},
+		provisionedKeys: map[string]bool{}, emptiedKeys: map[string]bool{}, endedRecordsByKey: map[string][]Record{},
+		foreignRecordsByKey: map[string][]Record{}, foreignMembersByGroup: map[string][]Item{}, sharedSetKeys: map[string]bool{},
 	}
 }
 
-func (s *State) getTime() time.Time { return s.Caller.GetTimeFloor().AsTime() }
+// getTime returns a lower bound of true time. The floor of a new cluster is 0 until its first write.
+func (s *State) getTime() time.Time {
+	floor, earliest := s.Caller.GetTimeFloor().AsTime(), s.status.GetInterval().GetEarliest().AsTime()
+	if s.status.GetReady() && earliest.After(floor) {
+		return earliest
+	}
+	return floor
+}
+
+// lacksClock is true while the cluster accepts only revocations.
+func (s *State) lacksClock() bool { return s.status != nil && s.status.Interval == nil }
 
 func (s *State) isSuspended(subject string) bool {
 	return s.suspendedSubjects[subject] || s.anyCaseSuspensions[model.LowercaseASCII(subject)]
@@ -80,6 +127,24 @@ func (s *State) FindRecord(item Item) (_ Record, exists bool) {
 	return record, true
 }
 
+// GetReuseIndexes returns a new map with the last reuse of each declared subject that SCIM has given to another user.
+func (s *State) GetReuseIndexes() map[string]uint64 { return maps.Clone(s.reuseIndexesBySubject) }
+
+// HasEnded reports whether the fixed end of item has passed.
+func (s *State) HasEnded(item Item) bool {
+	end := s.resolveValidity(item).end
+	return !end.IsZero() && !end.After(s.getTime())
+}
+
+// IsEqualGrant reports whether an earlier creation of item, whose result was lost, could have left record.
+func (s *State) IsEqualGrant(item Item, record Record) bool {
+	if getGrantContent(item) != getGrantContent(record.Item) || record.owner != "" && !IsTerraformLabel(record.owner) {
+		return false
+	}
+	differences, isRenewable := s.compareValidity(item, record)
+	return len(differences) == 0 || isRenewable && record.owner != "" && s.resolveValidity(item).ttl != 0
+}
+
 // stateReader fills a State from concurrent lists.
 type stateReader struct {
 	client *client.Client
@@ -90,22 +155,48 @@ type stateReader struct {
 // ReadState reads every named object, and the grants and memberships of owner.
 func ReadState(ctx context.Context, c *client.Client, owner string, items []Item) (*State, error) {
 	r := &stateReader{client: c, state: newState()}
-	return r.runReads(ctx, items, r.readActionSets, r.readRoles, r.readSuspensions, r.readOwners,
+	_, err := r.runReads(ctx, items, r.readActionSets, r.readRoles, r.readSuspensions, r.readOwners,
 		func(ctx context.Context) error { return r.readGroups(ctx, "") },
 		func(ctx context.Context) error { return r.readConditions(ctx, "") },
 		func(ctx context.Context) error { return r.readDenyRules(ctx, "") },
 		func(ctx context.Context) error { return r.readEntitlements(ctx, "") },
 		func(ctx context.Context) error {
-			return r.readMemberships(ctx, &pb.ListMembershipsRequest{Owner: owner})
+			return r.readMemberships(ctx, &pb.ListMembershipsRequest{Owner: owner, IncludeInactive: true}, r.state.addRecord)
 		},
-		func(ctx context.Context) error { return r.readGrants(ctx, &pb.ListGrantsRequest{Owner: owner}, "") },
+		func(ctx context.Context) error {
+			return r.readGrants(ctx, &pb.ListGrantsRequest{Owner: owner, IncludeInactive: true}, r.state.addRecord)
+		},
 	)
+	if err != nil {
+		return nil, err
+	}
+	r.state.separateEndedRecords()
+	if err := r.readSubjects(ctx, items); err != nil {
+		return nil, err
+	}
+	return r.state, r.readSharedObjects(ctx, owner, items)
 }
 
-// ReadItemState reads what a plan for item alone needs, whoever owns it. Of the grants, it reads only the one with grantID.
-func ReadItemState(ctx context.Context, c *client.Client, item Item, grantID string) (*State, error) {
+// separateEndedRecords moves the revoked and the expired grants and memberships to endedRecordsByKey.
+func (s *State) separateEndedRecords() {
+	for key, records := range s.recordsByKey {
+		s.recordsByKey[key] = slices.DeleteFunc(records, func(record Record) bool {
+			hasEnded := record.Kind.hasOwnerField() && (record.isRevoked || !record.getEnd().After(s.getTime()))
+			if hasEnded {
+				s.endedRecordsByKey[key] = append(s.endedRecordsByKey[key], record)
+			}
+			return hasEnded
+		})
+		if len(s.recordsByKey[key]) == 0 {
+			delete(s.recordsByKey, key)
+		}
+	}
+}
+
+// ReadItemState reads what a plan for item alone needs, whoever owns it. It keeps the records for which isSelected is true.
+func ReadItemState(ctx context.Context, c *client.Client, item Item, isSelected func(*State, Record) bool) (*State, error) {
 	r, name := &stateReader{client: c, state: newState()}, item.GetText("name")
-	return r.runReads(ctx, []Item{item}, func(ctx context.Context) error {
+	_, err := r.runReads(ctx, []Item{item}, func(ctx context.Context) error {
 		switch spec := item.Spec.(type) {
 		case *pb.Group:
 			return r.readGroups(ctx, name)
@@ -123,28 +214,45 @@ func ReadItemState(ctx context.Context, c *client.Client, item Item, grantID str
 		case *pb.RoleBinding:
 			return r.readRoles(ctx)
 		case *pb.AddMemberRequest:
-			return r.readMemberships(ctx, &pb.ListMembershipsRequest{Group: spec.Group, Subject: spec.Subject, MemberGroup: spec.MemberGroup})
+			request := &pb.ListMembershipsRequest{Group: spec.Group, Subject: spec.Subject, MemberGroup: spec.MemberGroup}
+			return r.readMemberships(ctx, request, r.state.addRecord)
 		case *pb.GrantRequest:
-			if grantID != "" {
-				return r.readGrants(ctx, &pb.ListGrantsRequest{Subject: spec.Subject, Group: spec.Group, Resource: spec.Resource}, grantID)
-			}
+			return r.readGrants(ctx, newGrantFilter(spec), r.state.addRecord)
 		}
 		return nil
 	})
+	if err != nil {
+		return nil, err
+	}
+	key := item.GetKey()
+	r.state.recordsByKey[key] = slices.DeleteFunc(r.state.recordsByKey[key], func(record Record) bool { return !isSelected(r.state, record) })
+	if len(r.state.recordsByKey[key]) == 0 {
+		delete(r.state.recordsByKey, key)
+	}
+	if item.Kind == Group {
+		err = r.readProvisionedGroups(ctx, []string{name})
+	}
+	if subject := item.GetText("subject"); err == nil && subject != "" && len(r.state.recordsByKey[key]) == 0 {
+		err = r.readSuspensions(ctx)
+	}
+	if err == nil {
+		err = r.readSubjects(ctx, []Item{item})
+	}
+	if err != nil {
+		return nil, err
+	}
+	return r.state, nil
 }
 
-// ReadDefinitions reads what NewTrialPlan needs for an item whose plan removes first: the action sets, the conditions and its groups.
+func newGrantFilter(spec *pb.GrantRequest) *pb.ListGrantsRequest {
+	return &pb.ListGrantsRequest{Subject: spec.Subject, Group: spec.Group, Resource: spec.Resource}
+}
+
+// ReadDefinitions reads what a trial of item needs: the action sets, the conditions and its groups.
 func ReadDefinitions(ctx context.Context, c *client.Client, item Item) (*State, error) {
 	r := &stateReader{client: c, state: newState()}
 	reads := []func(context.Context) error{r.readActionSets, func(ctx context.Context) error { return r.readConditions(ctx, "") }}
-	var groups []string
-	switch spec := item.Spec.(type) {
-	case *pb.AddMemberRequest:
-		groups = omitValues([]string{spec.Group, spec.MemberGroup}, []string{""})
-	case *pb.Entitlement:
-		groups = listStoredGroups(spec)
-	}
-	for _, group := range groups {
+	for _, group := range slices.Compact(slices.Sorted(slices.Values(listNamedGroups(item)))) {
 		reads = append(reads, func(ctx context.Context) error { return r.readGroups(ctx, group) })
 	}
 	return r.runReads(ctx, nil, reads...)
@@ -168,6 +276,7 @@ func (r *stateReader) runReads(ctx context.Context, items []Item, reads ...func(
 	if r.state.Caller, err = r.client.WhoAmI(ctx); err != nil {
 		return nil, err
 	}
+	r.state.status, _ = r.client.GetStatus(ctx) // Without it, the time floor stands for the time.
 	if !r.state.canListEverything() {
 		return nil, fmt.Errorf(`%q needs the role "admin", or "auditor" without scopes, to tell which objects exist`, r.state.Caller.GetSubject())
 	}
@@ -223,9 +332,12 @@ func (r *stateReader) readGroups(ctx context.Context, name string) error {
 func (r *stateReader) readActionSets(ctx context.Context) error {
 	all := r.client.ListAllActionSets(ctx, &pb.ListActionSetsRequest{IncludeDeleted: true, PageSize: pageSize})
 	return visitAll(r, all, func(set *pb.ActionSet) {
-		if set.Deleted {
+		switch {
+		case set.Deleted:
 			r.state.deletedKeys[newNamedKey(ActionSet, set.Name)] = true
-		} else if len(set.Actions) > 0 {
+		case len(set.Actions) == 0:
+			r.state.emptiedKeys[newNamedKey(ActionSet, set.Name)] = true
+		default:
 			r.state.addSpec(ActionSet, set)
 		}
 	})
@@ -305,31 +417,38 @@ func (r *stateReader) readOwners(ctx context.Context) error {
 // matchesOwner repeats the filter of a list, because a replica of version 0.4.0 ignores it, and a plan would prune the others' records.
 func matchesOwner(owner, filter string) bool { return filter == "" || owner == filter }
 
-func (r *stateReader) readMemberships(ctx context.Context, request *pb.ListMembershipsRequest) error {
+func (r *stateReader) readMemberships(ctx context.Context, request *pb.ListMembershipsRequest, visit func(Record)) error {
 	request.PageSize = pageSize
 	return visitAll(r, r.client.ListAllMemberships(ctx, request), func(m *pb.Membership) {
 		if !matchesOwner(m.Owner, request.Owner) {
 			return
 		}
-		r.state.addRecord(Record{ID: m.MembershipId, Item: Item{Kind: Membership, Spec: &pb.AddMemberRequest{
+		spec := &pb.AddMemberRequest{
 			Group: m.Group, Subject: m.Subject, MemberGroup: m.MemberGroup, NotBefore: m.NotBefore, ExpiresAt: m.ExpiresAt, Reason: m.Reason,
-		}}})
+		}
+		visit(Record{
+			ID: m.MembershipId, Item: Item{Kind: Membership, Spec: spec},
+			owner: m.Owner, createdIndex: m.CreatedIndex, isRevoked: m.RevokedIndex != 0,
+		})
 	})
 }
 
-// readGrants reads only the grant with grantID, unless that is empty.
-func (r *stateReader) readGrants(ctx context.Context, request *pb.ListGrantsRequest, grantID string) error {
+// readGrants omits delegations and requested access, which no configuration declares.
+func (r *stateReader) readGrants(ctx context.Context, request *pb.ListGrantsRequest, visit func(Record)) error {
 	request.PageSize = pageSize
 	return visitAll(r, r.client.ListAllGrants(ctx, request), func(grant *pb.Grant) {
-		if matchesOwner(grant.Owner, request.Owner) && (grantID == "" || grant.GrantId == grantID) {
-			r.state.addRecord(newGrantRecord(grant))
+		if matchesOwner(grant.Owner, request.Owner) && grant.ParentGrantId+grant.RequestId == "" {
+			visit(newGrantRecord(grant))
 		}
 	})
 }
 
 func newGrantRecord(g *pb.Grant) Record {
-	return Record{ID: g.GrantId, Item: Item{Kind: Grant, Spec: &pb.GrantRequest{
+	spec := &pb.GrantRequest{
 		Subject: g.Subject, Group: g.Group, Resource: g.Resource, Actions: g.Actions, ActionSets: g.ActionSets, Condition: g.Condition,
 		DelegationDepth: g.DelegationDepth, NotBefore: g.NotBefore, ExpiresAt: g.ExpiresAt, Reason: g.Reason,
-	}}}
+	}
+	return Record{
+		ID: g.GrantId, Item: Item{Kind: Grant, Spec: spec}, owner: g.Owner, createdIndex: g.CreatedIndex, isRevoked: g.RevokedIndex != 0,
+	}
 }

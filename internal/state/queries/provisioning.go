@@ -50,5 +50,12 @@ func (r *Reader) ListDirectoryEntries(
 			return r.view.Groups.GetGroup(group).DeletedIndex != 0
 		})
 	}
+	if request.Kind == pb.DirectoryEntry_USER && request.Attribute == pb.DirectoryEntry_TARGET {
+		for _, subject := range request.Values {
+			if index := r.summary.Access.GetReuse(subject).Index; index != 0 {
+				response.Reuses = append(response.Reuses, &pb.SubjectReuse{Subject: subject, Index: index})
+			}
+		}
+	}
 	return response, r.finishQuery(r.summary.Index, nil)
 }

@@ -1,15 +1,15 @@
 package provider
 
 import (
-	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
-	"log/slog"
 	"maps"
 	"net/url"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/hashicorp/terraform-plugin-framework/diag"
 	"github.com/hashicorp/terraform-plugin-framework/path"
@@ -18,13 +18,16 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/client"
-	"polaris.example/grantd/internal/dev/testserver"
+	"polaris.example/grantd/internal/base/wait"
 	"polaris.example/grantd/internal/ops/manifest"
 )
 
+// A creation waits this long for the end of an equal grant, which the same run may destroy under another address.
+const equalGrantAttemptCount, equalGrantRetryDelay = 10, 300 * time.Millisecond
+
 var errNotConfigured = errors.New("the provider's settings are not known yet; first apply the resources that they depend on")
 
-// itemResource manages one item. Terraform's state says which items it owns, so it sets no owner in the cluster.
+// itemResource manages one item. Terraform's state says which items it owns, so it sets no owner in the cluster, except a grant's label.
 type itemResource struct {
 	kind   *manifest.Kind
 	client *client.Client
@@ -62,30 +65,12 @@ func (r *itemResource) ValidateConfig(
 	request resource.ValidateConfigRequest,
 	response *resource.ValidateConfigResponse,
 ) {
-	r.reportError(&response.Diagnostics, "use", decodeObject(request.Config.Raw, r.kind.NewItem().Spec.ProtoReflect()))
-}
-
-// comparison is the difference between a declared item and the cluster.
-type comparison struct {
-	item  manifest.Item
-	state *manifest.State
-	plan  *manifest.Plan
-}
-
-// compareItem takes the ID of the resource, which is empty for a new one.
-func (r *itemResource) compareItem(ctx context.Context, declaration tftypes.Value, id string) (c comparison, err error) {
-	if r.client == nil {
-		return c, errNotConfigured
+	// Terraform destroys an object before it creates the replacement, so an invalid value must fail the plan.
+	item, err := r.decodeItem(request.Config.Raw)
+	if err == nil {
+		err = validateKnownAttributes(request.Config.Raw, item)
 	}
-	c.item = r.kind.NewItem()
-	if err := decodeObject(declaration, c.item.Spec.ProtoReflect()); err != nil {
-		return c, err
-	}
-	if c.state, err = manifest.ReadItemState(ctx, r.client, c.item, id); err != nil {
-		return c, err
-	}
-	c.plan, err = manifest.NewPlan(c.state, []manifest.Item{c.item}, manifest.Options{})
-	return c, err
+	r.reportError(&response.Diagnostics, "use", err)
 }
 
 // copyAttributes returns nil for a null object.
@@ -114,46 +99,46 @@ func formatID(item manifest.Item) string {
 }
 
 func (r *itemResource) Create(ctx context.Context, request resource.CreateRequest, response *resource.CreateResponse) {
-	c, err := r.compareItem(ctx, request.Plan.Raw, "")
+	item, err := r.decodeItem(request.Plan.Raw)
 	if r.reportError(&response.Diagnostics, "create", err) {
 		return
 	}
-	var result manifest.Result
-	if _, exists := c.state.FindRecord(c.item); exists {
-		err = fmt.Errorf("%s already exists; import it with the ID %q", c.item.GetKey(), formatID(c.item))
-	} else if len(c.plan.Warnings) > 0 {
-		err = errors.New(c.plan.Warnings[0])
-	} else {
-		result, err = c.plan.Apply(ctx, r.client)
+	// The ID of a grant whose creation has an unknown outcome is its label without the prefix.
+	id := rand.Text()
+	memory := resourceMemory{GrantLabel: manifest.TerraformLabelPrefix + id}
+	result, err := r.createItem(ctx, item, &memory)
+	for attempt := 1; attempt < equalGrantAttemptCount && r.kind == manifest.Grant && errors.Is(err, errExists); attempt++ {
+		if wait.Sleep(ctx, equalGrantRetryDelay) == nil {
+			result, err = r.createItem(ctx, item, &memory)
+		}
 	}
-	if r.reportError(&response.Diagnostics, "create", err) {
+	// With an error and a state, Terraform marks the resource as tainted, and the next run revokes what has the label.
+	if r.reportError(&response.Diagnostics, "create", err) && (r.kind != manifest.Grant || !result.HasUnknownOutcome) {
 		return
-	}
-	id := formatID(c.item)
-	if r.kind == manifest.Grant {
-		id = result.GrantID
 	}
 	response.State.Raw = request.Plan.Raw
-	response.Diagnostics.Append(response.State.SetAttribute(ctx, path.Root(idAttribute), id)...)
+	response.Diagnostics.Append(response.State.SetAttribute(ctx, path.Root(idAttribute), memory.recordResult(item, result, id))...)
+	response.Diagnostics.Append(memory.saveMemory(ctx, response.Private)...)
 }
 
 // Read changes only the attributes that differ in meaning, so that "24h" does not drift to "1d".
 func (r *itemResource) Read(ctx context.Context, request resource.ReadRequest, response *resource.ReadResponse) {
-	c, err := r.compareItem(ctx, request.State.Raw, getID(request.State.Raw))
+	memory := loadMemory(ctx, request.Private, request.State.Raw)
+	c, err := r.compareItem(ctx, request.State.Raw, request.State.Raw, memory)
 	if c.plan == nil {
 		r.reportError(&response.Diagnostics, "read", err)
 		return
 	}
-	for _, warning := range c.plan.Warnings {
-		response.Diagnostics.AddWarning("grantd_"+r.kind.Name+" is not in force", warning)
-	}
+	r.reportOmissions(&response.Diagnostics, c.plan)
 	record, exists := c.state.FindRecord(c.item)
 	if !exists {
-		if len(c.plan.Changes) > 0 { // An item that has reached its expires_at needs no change.
+		if len(c.plan.Changes) > 0 { // An item that has reached its expires_at, or is withheld from its subject, needs no change.
 			response.State.RemoveResource(ctx)
 		}
 		return
 	}
+	id := memory.recordResult(c.item, manifest.Result{RecordID: record.ID}, "")
+	response.Diagnostics.Append(memory.saveMemory(ctx, response.Private)...)
 	attributes, message := copyAttributes(request.State.Raw), record.Spec.ProtoReflect()
 	for _, change := range c.plan.Changes {
 		if change.Action == manifest.Delete { // The record has been extended beyond an expires_at that has passed.
@@ -167,66 +152,72 @@ func (r *itemResource) Read(ctx context.Context, request resource.ReadRequest, r
 			}
 		}
 	}
+	if r.kind == manifest.Grant { // A restore can have brought an earlier grant of this resource back.
+		attributes[idAttribute] = tftypes.NewValue(tftypes.String, id)
+	}
 	response.State.Raw = tftypes.NewValue(request.State.Raw.Type(), attributes)
 }
 
-// ModifyPlan warns of an update that ends other access, which Terraform would show as an ordinary one.
+func (r *itemResource) reportOmissions(diagnostics *diag.Diagnostics, plan *manifest.Plan) {
+	for _, omission := range slices.Concat(plan.Warnings, plan.Withheld) {
+		diagnostics.AddWarning("grantd_"+r.kind.Name+" is not in force", omission)
+	}
+}
+
+// ModifyPlan warns of a change that ends or restores other access, which Terraform would show as an ordinary one.
 func (r *itemResource) ModifyPlan(ctx context.Context, request resource.ModifyPlanRequest, response *resource.ModifyPlanResponse) {
-	if request.State.Raw.IsNull() || request.Plan.Raw.IsNull() || !request.Config.Raw.IsFullyKnown() ||
-		request.Plan.Raw.Equal(request.State.Raw) {
+	prior, declaration := request.State.Raw, request.Config.Raw
+	if request.Plan.Raw.IsNull() {
+		declaration = prior
+	}
+	if prior.IsNull() && (r.kind != manifest.ActionSet || r.client == nil) || !declaration.IsFullyKnown() || request.Plan.Raw.Equal(prior) {
 		return
 	}
-	c, err := r.compareItem(ctx, request.Config.Raw, getID(request.State.Raw))
+	c, err := r.compareItem(ctx, declaration, prior, loadMemory(ctx, request.Private, prior))
+	if request.Plan.Raw.IsNull() && c.state != nil {
+		c.plan, err = manifest.NewDeletionPlan(c.state, c.item)
+	}
 	if r.reportError(&response.Diagnostics, "plan", err) {
 		return
 	}
+	summaries := map[manifest.Action]string{
+		manifest.Create: "The plan creates ", manifest.Update: "The plan updates ", manifest.Replace: "The update replaces ",
+		manifest.Delete: "The plan deletes ",
+	}
 	for _, change := range c.plan.Changes {
-		if change.Action == manifest.Replace && change.Effect != "" {
-			response.Diagnostics.AddWarning("The update replaces "+change.Key, "It "+change.Effect+".")
+		if change.Effect != "" {
+			response.Diagnostics.AddWarning(summaries[change.Action]+change.Key, "Effect: "+change.Effect+".")
 		}
 	}
 }
 
-// validateItem creates item in a state machine in memory.
-// An update can end the old object first, so it must not start if the new one is invalid.
-func (r *itemResource) validateItem(ctx context.Context, item manifest.Item) error {
-	definitions, err := manifest.ReadDefinitions(ctx, r.client, item)
-	if err != nil {
-		return err
-	}
-	trial, err := manifest.NewTrialPlan(definitions, []manifest.Item{item}, manifest.Options{})
-	if err != nil {
-		return err
-	}
-	server, err := testserver.New(slog.New(slog.DiscardHandler))
-	if err == nil {
-		_, err = trial.Apply(ctx, server)
-	}
-	return err
-}
-
 func (r *itemResource) Update(ctx context.Context, request resource.UpdateRequest, response *resource.UpdateResponse) {
-	id := getID(request.State.Raw)
-	c, err := r.compareItem(ctx, request.Plan.Raw, id)
-	if err == nil && c.plan.RemovesFirst() {
-		err = r.validateItem(ctx, c.item)
-	}
+	item, err := r.decodeItem(request.Plan.Raw)
 	if r.reportError(&response.Diagnostics, "update", err) {
 		return
 	}
-	result, err := c.plan.Apply(ctx, r.client)
+	defer lockItem(item)()
+	memory := loadMemory(ctx, request.Private, request.State.Raw)
+	plan, err := r.planUpdate(ctx, request.Plan.Raw, request.State.Raw, memory)
 	if r.reportError(&response.Diagnostics, "update", err) {
 		return
 	}
-	response.State.Raw = request.Plan.Raw
-	response.Diagnostics.Append(response.State.SetAttribute(ctx, path.Root(idAttribute), cmp.Or(result.GrantID, id))...)
+	r.reportOmissions(&response.Diagnostics, plan)
+	result, err := r.applyPlan(ctx, plan)
+	if r.reportError(&response.Diagnostics, "update", err) {
+		return
+	}
+	memory.AcceptedReuses, response.State.Raw = plan.AcceptedReuses, request.Plan.Raw
+	id := memory.recordResult(item, result, getID(request.State.Raw))
+	response.Diagnostics.Append(response.State.SetAttribute(ctx, path.Root(idAttribute), id)...)
+	response.Diagnostics.Append(memory.saveMemory(ctx, response.Private)...)
 }
 
 func (r *itemResource) Delete(ctx context.Context, request resource.DeleteRequest, response *resource.DeleteResponse) {
-	c, err := r.compareItem(ctx, request.State.Raw, getID(request.State.Raw))
+	c, err := r.compareItem(ctx, request.State.Raw, request.State.Raw, loadMemory(ctx, request.Private, request.State.Raw))
 	if c.state != nil {
 		if c.plan, err = manifest.NewDeletionPlan(c.state, c.item); err == nil {
-			_, err = c.plan.Apply(ctx, r.client)
+			_, err = r.applyPlan(ctx, c.plan)
 		}
 	}
 	r.reportError(&response.Diagnostics, "delete", err)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/big"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/hashicorp/terraform-plugin-framework/resource/schema"
@@ -14,6 +15,7 @@ import (
 	"github.com/hashicorp/terraform-plugin-go/tftypes"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
+	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/ops/manifest"
 )
 
@@ -24,12 +26,14 @@ func newSchema(kind *manifest.Kind) schema.Schema {
 	attributes := newAttributes(kind.NewItem().Spec.ProtoReflect().Descriptor())
 	for _, name := range kind.KeyFields {
 		isRequired := slices.Contains([]string{"name", "role", "resource"}, name) || kind == manifest.Membership && name == "group"
-		attributes[name] = schema.StringAttribute{
-			Required: isRequired, Optional: !isRequired, PlanModifiers: []planmodifier.String{stringplanmodifier.RequiresReplace()},
+		attribute := schema.StringAttribute{Required: isRequired, Optional: !isRequired}
+		if kind != manifest.DenyRule { // A replacement would lift the rule for a moment, so Update renames it.
+			attribute.PlanModifiers = []planmodifier.String{stringplanmodifier.RequiresReplace()}
 		}
+		attributes[name] = attribute
 	}
 	id := schema.StringAttribute{Computed: true, Description: "The ID for an import."}
-	if kind != manifest.Grant { // An update can issue another grant.
+	if kind != manifest.Grant && kind != manifest.DenyRule { // An update can issue another grant, and rename a rule.
 		id.PlanModifiers = []planmodifier.String{stringplanmodifier.UseStateForUnknown()}
 	}
 	attributes[idAttribute] = id
@@ -69,6 +73,36 @@ func parseTime(text string) (time.Time, error) {
 	}
 	return instant, err
 }
+
+// validateKnownAttributes gives a placeholder to each unknown attribute of item, and then accepts only an error about a known one.
+func validateKnownAttributes(declaration tftypes.Value, item manifest.Item) error {
+	attributes, message := copyAttributes(declaration), item.Spec.ProtoReflect()
+	for _, field := range manifest.ListFields(message.Descriptor()) {
+		if attributes[field.TextName()].IsFullyKnown() || manifest.IsObject(field) {
+			continue
+		}
+		for _, text := range []string{"1h", "1", "2200-01-01T00:00:00Z"} {
+			if value, err := manifest.ParseValue(field, text, parseTime); err == nil && field.IsList() {
+				message.Mutable(field).List().Append(value)
+				break
+			} else if err == nil {
+				message.Set(field, value)
+				break
+			}
+		}
+	}
+	err := manifest.ValidateItem(item)
+	if failure, isFailure := errors.AsType[*apierror.Error](err); isFailure && !declaration.IsFullyKnown() {
+		name, _, _ := strings.Cut(strings.TrimPrefix(failure.Metadata["field"], "entitlement."), "[")
+		if value, exists := attributes[name]; !exists || !value.IsFullyKnown() || !slices.Contains(independentAttributes, name) {
+			return nil
+		}
+	}
+	return err
+}
+
+// independentAttributes are valid or invalid whatever the values of the other attributes are.
+var independentAttributes = []string{"actions", "action_sets", "condition", "group", "member_group", "name", "resource", "role", "subject"}
 
 // decodeObject sets the fields of message from the known attributes of object.
 func decodeObject(object tftypes.Value, message protoreflect.Message) error {

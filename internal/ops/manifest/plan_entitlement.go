@@ -1,0 +1,120 @@
+package manifest
+
+import (
+	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/state/entity"
+)
+
+const (
+	entitlementEffect      = "ends its pending requests and its running access"
+	removedRequesterEffect = "ends the pending requests and the running access of the requesters whom it removes"
+)
+
+// entitlementUpdate is an update whose writes depend on the rest of the plan.
+type entitlementUpdate struct {
+	change            *Change
+	declared, present *pb.Entitlement
+}
+
+// needsReplacement reports whether no update can turn present into item.
+func (p *planner) needsReplacement(item Item, present *pb.Entitlement) bool {
+	declared, stored := flattenSpec(item.Spec), flattenSpec(present)
+	return p.findRecreatedGroup(present) != "" || !slices.Equal(declared["action_sets"], stored["action_sets"]) ||
+		len(present.ActionSets) > 0 && !slices.Equal(declared["actions"], stored["actions"])
+}
+
+// planEntitlement takes nil for an entitlement that does not exist.
+func (p *planner) planEntitlement(change *Change, declared, present *pb.Entitlement) {
+	switch {
+	case present == nil:
+		p.addEntitlementCreation(change, declared)
+	case p.needsReplacement(change.item, present):
+		p.replaceEntitlement(change, declared, present)
+	default:
+		p.entitlementUpdates = append(p.entitlementUpdates, entitlementUpdate{change, declared, present})
+	}
+}
+
+func (p *planner) replaceEntitlement(change *Change, declared, present *pb.Entitlement) {
+	change.Action, change.Effect = Replace, entitlementEffect
+	if group := p.findRecreatedGroup(present); group != "" {
+		change.Effect += ", because it names the deleted " + newNamedKey(Group, group)
+	}
+	p.addEntitlementRevocation(change, present)
+	p.addEntitlementCreation(change, declared)
+}
+
+// planEntitlementUpdates must follow the planning of all items. It removes requesters before any write that could add to their access.
+func (p *planner) planEntitlementUpdates() {
+	canReachRequesters := p.hasWrites(phaseRedefine, phaseRedeny, phaseAddMember)
+	for _, update := range p.entitlementUpdates {
+		declared, present := update.declared, update.present
+		kept := intersectPrincipals(present.Requesters, declared.Requesters)
+		losesRequesters := entity.CountPrincipals(kept) < entity.CountPrincipals(present.Requesters)
+		if losesRequesters {
+			update.change.Effect = removedRequesterEffect
+		}
+		declared.EntitlementId, declared.Revision = present.EntitlementId, present.Revision
+		if losesRequesters && canReachRequesters {
+			narrowed := copyDeclaredFields(present)
+			if narrowed.Requesters = kept; ValidateItem(Item{Kind: Entitlement, Spec: narrowed}) != nil {
+				// No requester stays. As a new entitlement, it must not name a dormant approver.
+				if item, isUsable := p.resolvePrincipals(update.change.item, nil); isUsable {
+					p.replaceEntitlement(update.change, item.Spec.(*pb.Entitlement), present)
+				} else {
+					p.addEntitlementRevocation(update.change, present)
+				}
+				continue
+			}
+			narrowed.EntitlementId, narrowed.Revision = present.EntitlementId, present.Revision
+			p.addEntitlementUpdate(phaseClear, update.change, narrowed)
+			declared.Revision++
+		}
+		p.addEntitlementUpdate(phaseEntitle, update.change, declared)
+		changesTerms := slices.ContainsFunc(update.change.Differences, func(difference Difference) bool {
+			return difference.Field != "description" && !strings.HasPrefix(difference.Field, "requesters.")
+		})
+		if changesTerms && len(listStoredGroups(present)) > 0 && p.hasWrites(phaseAddMember) {
+			p.needsEntitlementsFirst = true
+		}
+	}
+}
+
+// copyDeclaredFields returns stored without the fields that the cluster sets.
+func copyDeclaredFields(stored *pb.Entitlement) *pb.Entitlement {
+	copied := proto.CloneOf(stored)
+	for _, name := range undeclaredFields {
+		if field := copied.ProtoReflect().Descriptor().Fields().ByName(name); field != nil {
+			copied.ProtoReflect().Clear(field)
+		}
+	}
+	return copied
+}
+
+func intersectPrincipals(a, b *pb.Principals) *pb.Principals {
+	intersect := func(first, second []string) []string { return omitValues(first, omitValues(first, second)) }
+	return &pb.Principals{
+		Subjects: intersect(a.GetSubjects(), b.GetSubjects()), Groups: intersect(a.GetGroups(), b.GetGroups()),
+		StoredGroups: intersect(a.GetStoredGroups(), b.GetStoredGroups()),
+	}
+}
+
+func (p *planner) addEntitlementCreation(change *Change, declared *pb.Entitlement) {
+	request := &pb.CreateEntitlementRequest{Entitlement: declared}
+	p.addWrite(phaseAuthorize, change, &pb.Write{Operation: &pb.Write_CreateEntitlement{CreateEntitlement: request}})
+}
+
+func (p *planner) addEntitlementUpdate(target phase, change *Change, updated *pb.Entitlement) {
+	request := &pb.UpdateEntitlementRequest{Entitlement: updated}
+	p.addWrite(target, change, &pb.Write{Operation: &pb.Write_UpdateEntitlement{UpdateEntitlement: request}})
+}
+
+func (p *planner) addEntitlementRevocation(change *Change, present *pb.Entitlement) {
+	request := &pb.RevokeEntitlementRequest{Entitlement: present.EntitlementId}
+	p.addWrite(phaseClear, change, &pb.Write{Operation: &pb.Write_RevokeEntitlement{RevokeEntitlement: request}})
+}

@@ -1,0 +1,163 @@
+package manifest
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strconv"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/model"
+)
+
+// This file keeps a scheduled run from returning what an admin or SCIM has taken from a subject.
+
+const (
+	suspendedCause   = "its subject is suspended"
+	unconfirmedCause = `the subject waits for "grantd person confirm"`
+	// scimSubject is the caller of the writes of SCIM.
+	scimSubject = "service:scim"
+)
+
+// listPrincipals returns the administrators, the requesters and the approvers of spec. Each can be nil.
+func listPrincipals(spec proto.Message) []*pb.Principals {
+	group, _ := spec.(*pb.Group)
+	entitlement, _ := spec.(*pb.Entitlement)
+	return []*pb.Principals{group.GetAdmins(), entitlement.GetRequesters(), entitlement.GetApprovers()}
+}
+
+// ListSubjects returns the subjects to which i gives a right.
+func (i Item) ListSubjects() (subjects []string) {
+	if subject := i.GetText("subject"); subject != "" {
+		return []string{subject}
+	}
+	for _, principals := range listPrincipals(i.Spec) {
+		subjects = append(subjects, principals.GetSubjects()...)
+	}
+	return subjects
+}
+
+// acceptReuses decides which of the reused subjects the configuration means the present user of.
+func (p *planner) acceptReuses() {
+	for subject, index := range p.state.reuseIndexesBySubject {
+		key, value := newMarkerKey(p.Owner, reuseMarker, hashValues(subject)), strconv.FormatUint(index, 10)
+		if p.AcceptReusedNames || p.Options.AcceptedReuses[subject] == index || p.state.ownersByKey[key] == value {
+			p.Plan.AcceptedReuses[subject], p.markers[key] = index, value
+		}
+	}
+}
+
+// withholdFromSubject reports the omission of name, which is item or a part of it, if subject may be another person than item means.
+func (p *planner) withholdFromSubject(item Item, name, subject string) (isWithheld bool) {
+	switch {
+	case p.state.unconfirmedSubjects[model.LowercaseASCII(subject)]:
+		p.Warnings = append(p.Warnings, formatOmission(item, name, unconfirmedCause))
+	case p.state.reuseIndexesBySubject[subject] != p.Plan.AcceptedReuses[subject]:
+		advice := "give --accept-reused-names"
+		if p.Owner == "" {
+			advice = "replace the resource"
+		}
+		p.Withheld = append(p.Withheld, formatOmission(item, name,
+			"SCIM has given the subject of a former user to another one; remove the subject, or "+advice+" if it means the new user"))
+	default:
+		return false
+	}
+	return true
+}
+
+// withholdCreation reports the omission of a role, a membership or a grant that the plan must not create.
+func (p *planner) withholdCreation(item Item) (isWithheld bool) {
+	subject := item.GetText("subject")
+	// The decision for the new user of a subject also covers the records that its former user lost.
+	isRevoked := (!p.AcceptReusedNames || p.Plan.AcceptedReuses[subject] == 0) && p.isRevokedByHand(item)
+	switch {
+	case p.state.isSuspended(subject):
+		p.addWarning(item, suspendedCause)
+	case len(p.state.recordsByKey[item.GetKey()]) == 0 && p.withholdFromSubject(item, item.GetKey(), subject):
+	case isRevoked:
+		p.Withheld = append(p.Withheld, formatOmission(item, item.GetKey(),
+			"it was revoked by hand or by a suspension; remove or change the item, or give --restore-revoked"))
+	default:
+		return false
+	}
+	return true
+}
+
+// isRevokedByHand reports whether anything but a plan has revoked the last record of item, and item has not changed since.
+// It then keeps a marker, because the cluster forgets the record after its end.
+func (p *planner) isRevokedByHand(item Item) bool {
+	if !item.Kind.hasOwnerField() || p.Owner == "" || p.RestoreRevoked && !p.state.isSuspended(item.GetText("subject")) {
+		return false
+	}
+	content, values := getGrantContent(item), flattenSpec(item.Spec)
+	key := newMarkerKey(p.Owner, revokedMarker, hashValues(content, values["not_before"], values["expires_at"]))
+	// A ttl is omitted, because a new default_ttl is no decision about this item.
+	value := hashValues(values["reason"])
+	record, isRevoked := p.findRevokedRecord(item, content)
+	if marked := p.state.ownersByKey[key]; marked != value && (marked != "" || !isRevoked) {
+		return false
+	}
+	p.markers[key], p.withheldRecordIDs[record.ID] = value, true
+	return true
+}
+
+// findRevokedRecord returns the last ended record of item, if that was revoked, and neither by a plan nor with its group.
+func (p *planner) findRevokedRecord(item Item, content string) (_ Record, exists bool) {
+	declared := p.state.resolveValidity(item)
+	records := slices.DeleteFunc(slices.Clone(p.state.endedRecordsByKey[item.GetKey()]), func(record Record) bool {
+		return getGrantContent(record.Item) != content || declared.ttl == 0 && !record.getEnd().Equal(declared.end)
+	})
+	if len(records) == 0 {
+		return Record{}, false
+	}
+	last := slices.MaxFunc(records, func(a, b Record) int { return cmp.Compare(a.createdIndex, b.createdIndex) })
+	hasLostGroup := slices.ContainsFunc(listNamedGroups(item), func(name string) bool {
+		groups := p.state.recordsByKey[newNamedKey(Group, name)]
+		return len(groups) == 0 || groups[0].Spec.(*pb.Group).CreatedIndex > last.createdIndex
+	})
+	if !last.isRevoked || hasLostGroup || p.state.ownersByKey[newMarkerKey(p.Owner, endedMarker, last.ID)] != "" {
+		return Record{}, false
+	}
+	return last, true
+}
+
+// resolvePrincipals returns item without the withheld subjects that present lacks, and with the administrator through which
+// SCIM manages a group. present may be nil. isUsable is false if an entitlement is invalid without those subjects.
+func (p *planner) resolvePrincipals(item Item, present proto.Message) (_ Item, isUsable bool) {
+	if item.Kind != Group && item.Kind != Entitlement {
+		return item, true
+	}
+	resolved := Item{item.Kind, proto.Clone(item.Spec), item.Line}
+	if entitlement, _ := present.(*pb.Entitlement); entitlement != nil && p.needsReplacement(item, entitlement) {
+		present = nil // A new entitlement would end the dormancy of the subjects that it names.
+	}
+	presentLists, reportedCount := listPrincipals(present), p.countReportedItems()
+	for index, principals := range listPrincipals(resolved.Spec) {
+		if principals != nil {
+			presentSubjects := slices.Sorted(slices.Values(presentLists[index].GetSubjects()))
+			principals.Subjects = slices.DeleteFunc(principals.Subjects, func(subject string) bool {
+				_, isPresent := slices.BinarySearch(presentSubjects, subject)
+				return !isPresent && p.withholdFromSubject(item, fmt.Sprintf("the subject %s of %s", quoteIfNeeded(subject), item.GetKey()), subject)
+			})
+		}
+	}
+	if group, _ := resolved.Spec.(*pb.Group); p.state.provisionedKeys[item.GetKey()] && present != nil {
+		group.Admins = cmp.Or(group.Admins, &pb.Principals{})
+		group.Admins.Subjects = append(group.Admins.Subjects, p.state.listProvisioners(present.(*pb.Group))...)
+	}
+	if item.Kind == Entitlement && p.countReportedItems() > reportedCount && ValidateItem(resolved) != nil && ValidateItem(item) == nil {
+		p.Withheld = append(p.Withheld, formatOmission(item, item.GetKey(), "it lacks requesters or approvers without those subjects"))
+		return resolved, false
+	}
+	return resolved, true
+}
+
+// listProvisioners returns the administrators without which a provider could not remove the members of group.
+func (s *State) listProvisioners(group *pb.Group) []string {
+	return slices.DeleteFunc(slices.Clone(group.Admins.GetSubjects()), func(subject string) bool {
+		role := Item{Kind: Role, Spec: &pb.RoleBinding{Role: "provisioner", Subject: subject}}
+		return subject != scimSubject && len(s.recordsByKey[role.GetKey()]) == 0
+	})
+}
