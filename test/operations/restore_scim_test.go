@@ -61,7 +61,7 @@ func TestRestoreRevivesNothingThatTheProviderEndedAfterTheBackup(t *testing.T) {
 	harness.RequireNoError(t, cluster.WaitUntilReady(ctx))
 
 	// The restored SCIM directory still has the former user under this subject.
-	harness.RequireCommand(t, "reinstate-subject", "reused")
+	harness.RequireCommand(t, "reinstate-subject", "reused", "--override-offboarding")
 	harness.RequireCommand(t, "check", "kept", "read", "db")
 	for _, user := range endedUsers {
 		expectOutput(t, 1, "REVOKED", "check", user, "read", "db")
