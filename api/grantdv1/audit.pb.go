@@ -821,9 +821,11 @@ type Change struct {
 	// The deny rules that changed. A change of an action set names those that gained actions.
 	DenyRules []string `protobuf:"bytes,26,rep,name=deny_rules,json=denyRules,proto3" json:"deny_rules,omitempty"`
 	// The condition that changed, or the grant's own.
-	Condition     string `protobuf:"bytes,27,opt,name=condition,proto3" json:"condition,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Condition string `protobuf:"bytes,27,opt,name=condition,proto3" json:"condition,omitempty"`
+	// For SUBJECT_SUSPENDED, from cluster format 6: the grants to everyone do not apply to the subject until it is reinstated.
+	ExcludesFromEveryone bool `protobuf:"varint,32,opt,name=excludes_from_everyone,json=excludesFromEveryone,proto3" json:"excludes_from_everyone,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Change) Reset() {
@@ -987,6 +989,13 @@ func (x *Change) GetCondition() string {
 		return x.Condition
 	}
 	return ""
+}
+
+func (x *Change) GetExcludesFromEveryone() bool {
+	if x != nil {
+		return x.ExcludesFromEveryone
+	}
+	return false
 }
 
 // QueryAuditRequest selects the events that match every filter that is set.
@@ -1789,7 +1798,8 @@ const file_grantd_v1_audit_proto_rawDesc = "" +
 	"\x06change\x18\x04 \x01(\v2\x11.grantd.v1.ChangeR\x06change\x12P\n" +
 	"\x16refusals_omitted_until\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x14refusalsOmittedUntil\x12@\n" +
 	"\x12additional_changes\x18\x06 \x03(\v2\x11.grantd.v1.ChangeR\x11additionalChanges\x12#\n" +
-	"\rencoded_write\x18\a \x01(\fR\fencodedWrite\"\xf9\t\n" +
+	"\rencoded_write\x18\a \x01(\fR\fencodedWrite\"\xaf\n" +
+	"\n" +
 	"\x06Change\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.grantd.v1.Change.KindR\x04kind\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x1a\n" +
@@ -1815,7 +1825,8 @@ const file_grantd_v1_audit_proto_rawDesc = "" +
 	"\rhas_wildcards\x18\x19 \x01(\bR\fhasWildcards\x12\x1d\n" +
 	"\n" +
 	"deny_rules\x18\x1a \x03(\tR\tdenyRules\x12\x1c\n" +
-	"\tcondition\x18\x1b \x01(\tR\tcondition\"\xe5\x04\n" +
+	"\tcondition\x18\x1b \x01(\tR\tcondition\x124\n" +
+	"\x16excludes_from_everyone\x18  \x01(\bR\x14excludesFromEveryone\"\xe5\x04\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rGRANT_CREATED\x10\x01\x12\x11\n" +

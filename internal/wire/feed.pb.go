@@ -448,6 +448,7 @@ type IndexChange struct {
 	//	*IndexChange_AddDenyRule
 	//	*IndexChange_EndDenyRule
 	//	*IndexChange_PutCondition
+	//	*IndexChange_SetSubjectSuspension
 	Kind          isIndexChange_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -598,6 +599,15 @@ func (x *IndexChange) GetPutCondition() *IndexCondition {
 	return nil
 }
 
+func (x *IndexChange) GetSetSubjectSuspension() *IndexSubjectSuspension {
+	if x != nil {
+		if x, ok := x.Kind.(*IndexChange_SetSubjectSuspension); ok {
+			return x.SetSubjectSuspension
+		}
+	}
+	return nil
+}
+
 type isIndexChange_Kind interface {
 	isIndexChange_Kind()
 }
@@ -653,6 +663,10 @@ type IndexChange_PutCondition struct {
 	PutCondition *IndexCondition `protobuf:"bytes,11,opt,name=put_condition,json=putCondition,proto3,oneof"`
 }
 
+type IndexChange_SetSubjectSuspension struct {
+	SetSubjectSuspension *IndexSubjectSuspension `protobuf:"bytes,20,opt,name=set_subject_suspension,json=setSubjectSuspension,proto3,oneof"`
+}
+
 func (*IndexChange_Add) isIndexChange_Kind() {}
 
 func (*IndexChange_Revoke) isIndexChange_Kind() {}
@@ -677,6 +691,77 @@ func (*IndexChange_EndDenyRule) isIndexChange_Kind() {}
 
 func (*IndexChange_PutCondition) isIndexChange_Kind() {}
 
+func (*IndexChange_SetSubjectSuspension) isIndexChange_Kind() {}
+
+// IndexSubjectSuspension is a model.SubjectSuspension.
+type IndexSubjectSuspension struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Subject        string                 `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`
+	IsSuspended    bool                   `protobuf:"varint,2,opt,name=is_suspended,json=isSuspended,proto3" json:"is_suspended,omitempty"`
+	CoversAllCases bool                   `protobuf:"varint,3,opt,name=covers_all_cases,json=coversAllCases,proto3" json:"covers_all_cases,omitempty"`
+	Index          uint64                 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *IndexSubjectSuspension) Reset() {
+	*x = IndexSubjectSuspension{}
+	mi := &file_grantd_wire_v1_feed_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IndexSubjectSuspension) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IndexSubjectSuspension) ProtoMessage() {}
+
+func (x *IndexSubjectSuspension) ProtoReflect() protoreflect.Message {
+	mi := &file_grantd_wire_v1_feed_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IndexSubjectSuspension.ProtoReflect.Descriptor instead.
+func (*IndexSubjectSuspension) Descriptor() ([]byte, []int) {
+	return file_grantd_wire_v1_feed_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *IndexSubjectSuspension) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
+}
+
+func (x *IndexSubjectSuspension) GetIsSuspended() bool {
+	if x != nil {
+		return x.IsSuspended
+	}
+	return false
+}
+
+func (x *IndexSubjectSuspension) GetCoversAllCases() bool {
+	if x != nil {
+		return x.CoversAllCases
+	}
+	return false
+}
+
+func (x *IndexSubjectSuspension) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 // IndexCondition is a model.Condition.
 type IndexCondition struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -692,7 +777,7 @@ type IndexCondition struct {
 
 func (x *IndexCondition) Reset() {
 	*x = IndexCondition{}
-	mi := &file_grantd_wire_v1_feed_proto_msgTypes[7]
+	mi := &file_grantd_wire_v1_feed_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -704,7 +789,7 @@ func (x *IndexCondition) String() string {
 func (*IndexCondition) ProtoMessage() {}
 
 func (x *IndexCondition) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_feed_proto_msgTypes[7]
+	mi := &file_grantd_wire_v1_feed_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -717,7 +802,7 @@ func (x *IndexCondition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexCondition.ProtoReflect.Descriptor instead.
 func (*IndexCondition) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_feed_proto_rawDescGZIP(), []int{7}
+	return file_grantd_wire_v1_feed_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *IndexCondition) GetName() string {
@@ -778,7 +863,7 @@ type IndexDenyRule struct {
 
 func (x *IndexDenyRule) Reset() {
 	*x = IndexDenyRule{}
-	mi := &file_grantd_wire_v1_feed_proto_msgTypes[8]
+	mi := &file_grantd_wire_v1_feed_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -790,7 +875,7 @@ func (x *IndexDenyRule) String() string {
 func (*IndexDenyRule) ProtoMessage() {}
 
 func (x *IndexDenyRule) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_feed_proto_msgTypes[8]
+	mi := &file_grantd_wire_v1_feed_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -803,7 +888,7 @@ func (x *IndexDenyRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexDenyRule.ProtoReflect.Descriptor instead.
 func (*IndexDenyRule) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_feed_proto_rawDescGZIP(), []int{8}
+	return file_grantd_wire_v1_feed_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *IndexDenyRule) GetName() string {
@@ -869,7 +954,7 @@ type IndexActionLimit struct {
 
 func (x *IndexActionLimit) Reset() {
 	*x = IndexActionLimit{}
-	mi := &file_grantd_wire_v1_feed_proto_msgTypes[9]
+	mi := &file_grantd_wire_v1_feed_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -881,7 +966,7 @@ func (x *IndexActionLimit) String() string {
 func (*IndexActionLimit) ProtoMessage() {}
 
 func (x *IndexActionLimit) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_feed_proto_msgTypes[9]
+	mi := &file_grantd_wire_v1_feed_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -894,7 +979,7 @@ func (x *IndexActionLimit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexActionLimit.ProtoReflect.Descriptor instead.
 func (*IndexActionLimit) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_feed_proto_rawDescGZIP(), []int{9}
+	return file_grantd_wire_v1_feed_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *IndexActionLimit) GetId() []byte {
@@ -957,7 +1042,7 @@ type IndexRecord struct {
 
 func (x *IndexRecord) Reset() {
 	*x = IndexRecord{}
-	mi := &file_grantd_wire_v1_feed_proto_msgTypes[10]
+	mi := &file_grantd_wire_v1_feed_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -969,7 +1054,7 @@ func (x *IndexRecord) String() string {
 func (*IndexRecord) ProtoMessage() {}
 
 func (x *IndexRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_feed_proto_msgTypes[10]
+	mi := &file_grantd_wire_v1_feed_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -982,7 +1067,7 @@ func (x *IndexRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexRecord.ProtoReflect.Descriptor instead.
 func (*IndexRecord) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_feed_proto_rawDescGZIP(), []int{10}
+	return file_grantd_wire_v1_feed_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *IndexRecord) GetId() []byte {
@@ -1107,7 +1192,7 @@ type IndexRevocation struct {
 
 func (x *IndexRevocation) Reset() {
 	*x = IndexRevocation{}
-	mi := &file_grantd_wire_v1_feed_proto_msgTypes[11]
+	mi := &file_grantd_wire_v1_feed_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1119,7 +1204,7 @@ func (x *IndexRevocation) String() string {
 func (*IndexRevocation) ProtoMessage() {}
 
 func (x *IndexRevocation) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_feed_proto_msgTypes[11]
+	mi := &file_grantd_wire_v1_feed_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1132,7 +1217,7 @@ func (x *IndexRevocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexRevocation.ProtoReflect.Descriptor instead.
 func (*IndexRevocation) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_feed_proto_rawDescGZIP(), []int{11}
+	return file_grantd_wire_v1_feed_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *IndexRevocation) GetId() []byte {
@@ -1160,7 +1245,7 @@ type IndexSubjectRevocation struct {
 
 func (x *IndexSubjectRevocation) Reset() {
 	*x = IndexSubjectRevocation{}
-	mi := &file_grantd_wire_v1_feed_proto_msgTypes[12]
+	mi := &file_grantd_wire_v1_feed_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1172,7 +1257,7 @@ func (x *IndexSubjectRevocation) String() string {
 func (*IndexSubjectRevocation) ProtoMessage() {}
 
 func (x *IndexSubjectRevocation) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_feed_proto_msgTypes[12]
+	mi := &file_grantd_wire_v1_feed_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1185,7 +1270,7 @@ func (x *IndexSubjectRevocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexSubjectRevocation.ProtoReflect.Descriptor instead.
 func (*IndexSubjectRevocation) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_feed_proto_rawDescGZIP(), []int{12}
+	return file_grantd_wire_v1_feed_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *IndexSubjectRevocation) GetSubject() string {
@@ -1219,7 +1304,7 @@ type IndexSuspension struct {
 
 func (x *IndexSuspension) Reset() {
 	*x = IndexSuspension{}
-	mi := &file_grantd_wire_v1_feed_proto_msgTypes[13]
+	mi := &file_grantd_wire_v1_feed_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1231,7 +1316,7 @@ func (x *IndexSuspension) String() string {
 func (*IndexSuspension) ProtoMessage() {}
 
 func (x *IndexSuspension) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_feed_proto_msgTypes[13]
+	mi := &file_grantd_wire_v1_feed_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1244,7 +1329,7 @@ func (x *IndexSuspension) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexSuspension.ProtoReflect.Descriptor instead.
 func (*IndexSuspension) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_feed_proto_rawDescGZIP(), []int{13}
+	return file_grantd_wire_v1_feed_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *IndexSuspension) GetThroughId() []byte {
@@ -1272,7 +1357,7 @@ type IndexRenewal struct {
 
 func (x *IndexRenewal) Reset() {
 	*x = IndexRenewal{}
-	mi := &file_grantd_wire_v1_feed_proto_msgTypes[14]
+	mi := &file_grantd_wire_v1_feed_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1284,7 +1369,7 @@ func (x *IndexRenewal) String() string {
 func (*IndexRenewal) ProtoMessage() {}
 
 func (x *IndexRenewal) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_feed_proto_msgTypes[14]
+	mi := &file_grantd_wire_v1_feed_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1297,7 +1382,7 @@ func (x *IndexRenewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexRenewal.ProtoReflect.Descriptor instead.
 func (*IndexRenewal) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_feed_proto_rawDescGZIP(), []int{14}
+	return file_grantd_wire_v1_feed_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *IndexRenewal) GetId() []byte {
@@ -1333,7 +1418,7 @@ type IndexActionSet struct {
 
 func (x *IndexActionSet) Reset() {
 	*x = IndexActionSet{}
-	mi := &file_grantd_wire_v1_feed_proto_msgTypes[15]
+	mi := &file_grantd_wire_v1_feed_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1345,7 +1430,7 @@ func (x *IndexActionSet) String() string {
 func (*IndexActionSet) ProtoMessage() {}
 
 func (x *IndexActionSet) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_feed_proto_msgTypes[15]
+	mi := &file_grantd_wire_v1_feed_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1358,7 +1443,7 @@ func (x *IndexActionSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexActionSet.ProtoReflect.Descriptor instead.
 func (*IndexActionSet) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_feed_proto_rawDescGZIP(), []int{15}
+	return file_grantd_wire_v1_feed_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *IndexActionSet) GetName() string {
@@ -1426,7 +1511,7 @@ const file_grantd_wire_v1_feed_proto_rawDesc = "" +
 	"\x0ereleased_index\x18\x04 \x01(\x04R\rreleasedIndex\x12.\n" +
 	"\x13earliest_unix_nanos\x18\x05 \x01(\x10R\x11earliestUnixNanos\x12*\n" +
 	"\x11latest_unix_nanos\x18\x06 \x01(\x10R\x0flatestUnixNanos\x12<\n" +
-	"\x1bmax_final_expiry_unix_nanos\x18\a \x01(\x10R\x17maxFinalExpiryUnixNanos\"\x88\x06\n" +
+	"\x1bmax_final_expiry_unix_nanos\x18\a \x01(\x10R\x17maxFinalExpiryUnixNanos\"\xe8\x06\n" +
 	"\vIndexChange\x12/\n" +
 	"\x03add\x18\x01 \x01(\v2\x1b.grantd.wire.v1.IndexRecordH\x00R\x03add\x129\n" +
 	"\x06revoke\x18\x02 \x01(\v2\x1f.grantd.wire.v1.IndexRevocationH\x00R\x06revoke\x12O\n" +
@@ -1440,8 +1525,14 @@ const file_grantd_wire_v1_feed_proto_rawDesc = "" +
 	"\radd_deny_rule\x18\t \x01(\v2\x1d.grantd.wire.v1.IndexDenyRuleH\x00R\vaddDenyRule\x12C\n" +
 	"\rend_deny_rule\x18\n" +
 	" \x01(\v2\x1d.grantd.wire.v1.IndexDenyRuleH\x00R\vendDenyRule\x12E\n" +
-	"\rput_condition\x18\v \x01(\v2\x1e.grantd.wire.v1.IndexConditionH\x00R\fputConditionB\x06\n" +
-	"\x04kind\"\xc9\x01\n" +
+	"\rput_condition\x18\v \x01(\v2\x1e.grantd.wire.v1.IndexConditionH\x00R\fputCondition\x12^\n" +
+	"\x16set_subject_suspension\x18\x14 \x01(\v2&.grantd.wire.v1.IndexSubjectSuspensionH\x00R\x14setSubjectSuspensionB\x06\n" +
+	"\x04kind\"\x95\x01\n" +
+	"\x16IndexSubjectSuspension\x12\x18\n" +
+	"\asubject\x18\x01 \x01(\tR\asubject\x12!\n" +
+	"\fis_suspended\x18\x02 \x01(\bR\visSuspended\x12(\n" +
+	"\x10covers_all_cases\x18\x03 \x01(\bR\x0ecoversAllCases\x12\x14\n" +
+	"\x05index\x18\x04 \x01(\x04R\x05index\"\xc9\x01\n" +
 	"\x0eIndexCondition\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1e\n" +
 	"\n" +
@@ -1519,7 +1610,7 @@ func file_grantd_wire_v1_feed_proto_rawDescGZIP() []byte {
 	return file_grantd_wire_v1_feed_proto_rawDescData
 }
 
-var file_grantd_wire_v1_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_grantd_wire_v1_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_grantd_wire_v1_feed_proto_goTypes = []any{
 	(*FeedRequest)(nil),            // 0: grantd.wire.v1.FeedRequest
 	(*FeedCursor)(nil),             // 1: grantd.wire.v1.FeedCursor
@@ -1528,15 +1619,16 @@ var file_grantd_wire_v1_feed_proto_goTypes = []any{
 	(*FeedUpdate)(nil),             // 4: grantd.wire.v1.FeedUpdate
 	(*Sublease)(nil),               // 5: grantd.wire.v1.Sublease
 	(*IndexChange)(nil),            // 6: grantd.wire.v1.IndexChange
-	(*IndexCondition)(nil),         // 7: grantd.wire.v1.IndexCondition
-	(*IndexDenyRule)(nil),          // 8: grantd.wire.v1.IndexDenyRule
-	(*IndexActionLimit)(nil),       // 9: grantd.wire.v1.IndexActionLimit
-	(*IndexRecord)(nil),            // 10: grantd.wire.v1.IndexRecord
-	(*IndexRevocation)(nil),        // 11: grantd.wire.v1.IndexRevocation
-	(*IndexSubjectRevocation)(nil), // 12: grantd.wire.v1.IndexSubjectRevocation
-	(*IndexSuspension)(nil),        // 13: grantd.wire.v1.IndexSuspension
-	(*IndexRenewal)(nil),           // 14: grantd.wire.v1.IndexRenewal
-	(*IndexActionSet)(nil),         // 15: grantd.wire.v1.IndexActionSet
+	(*IndexSubjectSuspension)(nil), // 7: grantd.wire.v1.IndexSubjectSuspension
+	(*IndexCondition)(nil),         // 8: grantd.wire.v1.IndexCondition
+	(*IndexDenyRule)(nil),          // 9: grantd.wire.v1.IndexDenyRule
+	(*IndexActionLimit)(nil),       // 10: grantd.wire.v1.IndexActionLimit
+	(*IndexRecord)(nil),            // 11: grantd.wire.v1.IndexRecord
+	(*IndexRevocation)(nil),        // 12: grantd.wire.v1.IndexRevocation
+	(*IndexSubjectRevocation)(nil), // 13: grantd.wire.v1.IndexSubjectRevocation
+	(*IndexSuspension)(nil),        // 14: grantd.wire.v1.IndexSuspension
+	(*IndexRenewal)(nil),           // 15: grantd.wire.v1.IndexRenewal
+	(*IndexActionSet)(nil),         // 16: grantd.wire.v1.IndexActionSet
 }
 var file_grantd_wire_v1_feed_proto_depIdxs = []int32{
 	1,  // 0: grantd.wire.v1.FeedRequest.cursor:type_name -> grantd.wire.v1.FeedCursor
@@ -1544,22 +1636,23 @@ var file_grantd_wire_v1_feed_proto_depIdxs = []int32{
 	1,  // 2: grantd.wire.v1.FeedUpdate.cursor:type_name -> grantd.wire.v1.FeedCursor
 	5,  // 3: grantd.wire.v1.FeedUpdate.sublease:type_name -> grantd.wire.v1.Sublease
 	3,  // 4: grantd.wire.v1.Sublease.anchor:type_name -> grantd.wire.v1.FeedAnchor
-	10, // 5: grantd.wire.v1.IndexChange.add:type_name -> grantd.wire.v1.IndexRecord
-	11, // 6: grantd.wire.v1.IndexChange.revoke:type_name -> grantd.wire.v1.IndexRevocation
-	12, // 7: grantd.wire.v1.IndexChange.revoke_subject:type_name -> grantd.wire.v1.IndexSubjectRevocation
-	13, // 8: grantd.wire.v1.IndexChange.set_suspension:type_name -> grantd.wire.v1.IndexSuspension
-	14, // 9: grantd.wire.v1.IndexChange.renew:type_name -> grantd.wire.v1.IndexRenewal
-	14, // 10: grantd.wire.v1.IndexChange.shorten:type_name -> grantd.wire.v1.IndexRenewal
-	15, // 11: grantd.wire.v1.IndexChange.put_action_set:type_name -> grantd.wire.v1.IndexActionSet
-	9,  // 12: grantd.wire.v1.IndexChange.limit_actions:type_name -> grantd.wire.v1.IndexActionLimit
-	8,  // 13: grantd.wire.v1.IndexChange.add_deny_rule:type_name -> grantd.wire.v1.IndexDenyRule
-	8,  // 14: grantd.wire.v1.IndexChange.end_deny_rule:type_name -> grantd.wire.v1.IndexDenyRule
-	7,  // 15: grantd.wire.v1.IndexChange.put_condition:type_name -> grantd.wire.v1.IndexCondition
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	11, // 5: grantd.wire.v1.IndexChange.add:type_name -> grantd.wire.v1.IndexRecord
+	12, // 6: grantd.wire.v1.IndexChange.revoke:type_name -> grantd.wire.v1.IndexRevocation
+	13, // 7: grantd.wire.v1.IndexChange.revoke_subject:type_name -> grantd.wire.v1.IndexSubjectRevocation
+	14, // 8: grantd.wire.v1.IndexChange.set_suspension:type_name -> grantd.wire.v1.IndexSuspension
+	15, // 9: grantd.wire.v1.IndexChange.renew:type_name -> grantd.wire.v1.IndexRenewal
+	15, // 10: grantd.wire.v1.IndexChange.shorten:type_name -> grantd.wire.v1.IndexRenewal
+	16, // 11: grantd.wire.v1.IndexChange.put_action_set:type_name -> grantd.wire.v1.IndexActionSet
+	10, // 12: grantd.wire.v1.IndexChange.limit_actions:type_name -> grantd.wire.v1.IndexActionLimit
+	9,  // 13: grantd.wire.v1.IndexChange.add_deny_rule:type_name -> grantd.wire.v1.IndexDenyRule
+	9,  // 14: grantd.wire.v1.IndexChange.end_deny_rule:type_name -> grantd.wire.v1.IndexDenyRule
+	8,  // 15: grantd.wire.v1.IndexChange.put_condition:type_name -> grantd.wire.v1.IndexCondition
+	7,  // 16: grantd.wire.v1.IndexChange.set_subject_suspension:type_name -> grantd.wire.v1.IndexSubjectSuspension
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_grantd_wire_v1_feed_proto_init() }
@@ -1580,6 +1673,7 @@ func file_grantd_wire_v1_feed_proto_init() {
 		(*IndexChange_AddDenyRule)(nil),
 		(*IndexChange_EndDenyRule)(nil),
 		(*IndexChange_PutCondition)(nil),
+		(*IndexChange_SetSubjectSuspension)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1587,7 +1681,7 @@ func file_grantd_wire_v1_feed_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_grantd_wire_v1_feed_proto_rawDesc), len(file_grantd_wire_v1_feed_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -62,8 +62,10 @@ type StoredProgress struct {
 	Format6Index uint64 `protobuf:"varint,53,opt,name=format6_index,json=format6Index,proto3" json:"format6_index,omitempty"`
 	// The key of the store at which the migration of people to format 6 continues. It is empty if none is in progress.
 	PersonMigrationKey []byte `protobuf:"bytes,54,opt,name=person_migration_key,json=personMigrationKey,proto3" json:"person_migration_key,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// From format 6, the index of the last change of a subject's suspension.
+	SubjectSuspensionIndex uint64 `protobuf:"varint,55,opt,name=subject_suspension_index,json=subjectSuspensionIndex,proto3" json:"subject_suspension_index,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *StoredProgress) Reset() {
@@ -255,6 +257,13 @@ func (x *StoredProgress) GetPersonMigrationKey() []byte {
 		return x.PersonMigrationKey
 	}
 	return nil
+}
+
+func (x *StoredProgress) GetSubjectSuspensionIndex() uint64 {
+	if x != nil {
+		return x.SubjectSuspensionIndex
+	}
+	return 0
 }
 
 // StoredAuditChain is the position and the bounds of the audit log.
@@ -3384,7 +3393,7 @@ var File_grantd_wire_v1_state_proto protoreflect.FileDescriptor
 
 const file_grantd_wire_v1_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1agrantd/wire/v1/state.proto\x12\x0egrantd.wire.v1\x1a\x15grantd/v1/audit.proto\x1a\x17grantd/v1/cluster.proto\x1a\x19grantd/v1/elevation.proto\x1a\x15grantd/v1/model.proto\x1a\x15grantd/v1/quota.proto\x1a\x15grantd/v1/write.proto\x1a\x18grantd/wire/v1/log.proto\"\xa4\b\n" +
+	"\x1agrantd/wire/v1/state.proto\x12\x0egrantd.wire.v1\x1a\x15grantd/v1/audit.proto\x1a\x17grantd/v1/cluster.proto\x1a\x19grantd/v1/elevation.proto\x1a\x15grantd/v1/model.proto\x1a\x15grantd/v1/quota.proto\x1a\x15grantd/v1/write.proto\x1a\x18grantd/wire/v1/log.proto\"\xde\b\n" +
 	"\x0eStoredProgress\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -3412,7 +3421,8 @@ const file_grantd_wire_v1_state_proto_rawDesc = "" +
 	"\x05purge\x18* \x01(\v2\x1b.grantd.wire.v1.StoredPurgeR\x05purge\x124\n" +
 	"\bcapacity\x18+ \x01(\x0e2\x18.grantd.wire.v1.CapacityR\bcapacity\x12#\n" +
 	"\rformat6_index\x185 \x01(\x04R\fformat6Index\x120\n" +
-	"\x14person_migration_key\x186 \x01(\fR\x12personMigrationKey\"\x9c\x05\n" +
+	"\x14person_migration_key\x186 \x01(\fR\x12personMigrationKey\x128\n" +
+	"\x18subject_suspension_index\x187 \x01(\x04R\x16subjectSuspensionIndex\"\x9c\x05\n" +
 	"\x10StoredAuditChain\x12#\n" +
 	"\rlast_sequence\x18\x01 \x01(\x04R\flastSequence\x12\x1b\n" +
 	"\tlast_hash\x18\x02 \x01(\fR\blastHash\x12,\n" +

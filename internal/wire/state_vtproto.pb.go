@@ -52,6 +52,13 @@ func (m *StoredProgress) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SubjectSuspensionIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SubjectSuspensionIndex))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xb8
+	}
 	if len(m.PersonMigrationKey) > 0 {
 		i -= len(m.PersonMigrationKey)
 		copy(dAtA[i:], m.PersonMigrationKey)
@@ -3220,6 +3227,9 @@ func (m *StoredProgress) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.SubjectSuspensionIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SubjectSuspensionIndex))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4945,6 +4955,25 @@ func (m *StoredProgress) UnmarshalVT(dAtA []byte) error {
 				m.PersonMigrationKey = []byte{}
 			}
 			iNdEx = postIndex
+		case 55:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SubjectSuspensionIndex", wireType)
+			}
+			m.SubjectSuspensionIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SubjectSuspensionIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

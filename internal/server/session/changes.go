@@ -129,6 +129,9 @@ func (c changeSet) addChange(snapshot *index.Snapshot, change feed.Change) {
 		c.addRevocation(newRecordKey(model.IDFromKey(kind.Remove)))
 	case *wire.IndexChange_RevokeSubject:
 		c.addRevocation(newHolderKey(kind.RevokeSubject.GetSubject()))
+	case *wire.IndexChange_SetSubjectSuspension:
+		c.addRevocation(newHolderKey(model.GetGroupKey(model.EveryoneGroup)))
+		c.addExtension(kind.SetSubjectSuspension.GetSubject(), "")
 	default:
 		if decoded.GetAddDenyRule() != nil || decoded.GetEndDenyRule() != nil {
 			c[reachKey] = mayShorten

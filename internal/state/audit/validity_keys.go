@@ -93,7 +93,7 @@ func (b *filterBuilder) addValidityKeys(change parsedChange, resource []byte) {
 	case IsMembershipChange(change.kind):
 		b.addKey(keyLiveGroup.addClass(class), change.group)
 		holderGroup = change.memberGroup
-	case IsSubjectRevocation(change.kind):
+	case IsSubjectRevocation(change.kind), change.kind == pb.Change_SUBJECT_REINSTATED:
 		b.addKey(keyRevokedSubject, change.subject)
 		return
 	default:
@@ -156,7 +156,7 @@ func (s *Selection) SelectsChange(change *pb.Change) bool {
 			s.Resources[widenWildcards(model.Pattern{Text: change.Resource, HasWildcards: change.HasWildcards})]
 	case IsMembershipChange(kind):
 		return s.Holders[GetHolder(change)] || s.Groups[change.Group]
-	case IsSubjectRevocation(kind):
+	case IsSubjectRevocation(kind), kind == pb.Change_SUBJECT_REINSTATED:
 		return s.RevokedSubjects[change.Subject]
 	default:
 		return s.HasPolicy && IsPolicyChange(kind, len(change.GetActionSets()) > 0)

@@ -71,6 +71,11 @@ func applyDecoded(target *index.Index, change *wire.IndexChange) {
 		target.EndDenyRule(decodeDenyRule(kind.EndDenyRule))
 	case *wire.IndexChange_PutCondition:
 		target.PutCondition(decodeCondition(kind.PutCondition))
+	case *wire.IndexChange_SetSubjectSuspension:
+		encoded := kind.SetSubjectSuspension
+		target.SetSubjectSuspension(model.SubjectSuspension{
+			Subject: encoded.Subject, IsSuspended: encoded.IsSuspended, CoversAllCases: encoded.CoversAllCases, ChangedIndex: encoded.Index,
+		})
 	case *wire.IndexChange_LimitActions:
 		encoded := kind.LimitActions
 		limit := model.ActionLimit{

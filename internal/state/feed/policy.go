@@ -45,3 +45,10 @@ func decodeCondition(encoded *wire.IndexCondition) model.Condition {
 		IsDeleted: encoded.IsDeleted, ChangedIndex: encoded.Index, CoercesValues: encoded.CoercesValues,
 	}
 }
+
+// SetSubjectSuspension records index.Index.SetSubjectSuspension.
+func (r *Recorder) SetSubjectSuspension(next model.SubjectSuspension) {
+	r.recordGlobalChange(&wire.IndexChange{Kind: &wire.IndexChange_SetSubjectSuspension{SetSubjectSuspension: &wire.IndexSubjectSuspension{
+		Subject: next.Subject, IsSuspended: next.IsSuspended, CoversAllCases: next.CoversAllCases, Index: next.ChangedIndex,
+	}}})
+}

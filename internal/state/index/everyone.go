@@ -23,6 +23,13 @@ func (r policyReader) searchEveryoneGrants(p *probe, keys []patternKey, decision
 	if best.rank != rankNone {
 		var public model.Decision
 		r.describeGrant(best.candidate, p, &public)
+		if best.rank != rankEnded {
+			isSuspended, suspensionIndex := r.findSubjectSuspension(p.Subject)
+			if isSuspended {
+				public = model.Decision{Reason: pb.Reason_REVOKED, GrantID: public.GrantID, ChangedIndex: public.ChangedIndex}
+			}
+			public.ChangedIndex, changedIndex = max(public.ChangedIndex, suspensionIndex), max(changedIndex, suspensionIndex)
+		}
 		isDeciding = model.CompareReasons(public.Reason, decision.Reason) < 0
 		if best.rank == rankEnded && (decision.Reason == pb.Reason_EXPIRED || decision.Reason == pb.Reason_REVOKED) {
 			isDeciding = best.sequence > decision.GrantID.GetSequence()

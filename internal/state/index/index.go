@@ -44,6 +44,7 @@ type Index struct {
 	// nameSetShareCounts has, by root, the owners of a nameSet beyond the first.
 	nameSetShareCounts map[reference]int
 	ConditionWriter
+	SubjectSuspensionWriter
 	lastSequence uint64
 	expiries     expiryQueue
 	// reclaimedBefore is a time such that no grant with an earlier expiry is stored.
@@ -73,6 +74,7 @@ func newIndex(regions *allocator.Memory, zeroed *header) *Index {
 	x.nameSetShareCounts = map[reference]int{}
 	x.DenyRuleWriter = DenyRuleWriter{index: x, currentVersions: map[string]reference{}}
 	x.ConditionWriter = ConditionWriter{index: x}
+	x.SubjectSuspensionWriter = SubjectSuspensionWriter{index: x}
 	x.cascadeCount.Store(1)
 	x.expiries = expiryQueue{arena: &x.arena, pages: map[int64]*expiryPage{}}
 	x.writerBatch = Batch{index: x, allocateBlock: x.arena.AllocateBlock}

@@ -65,6 +65,7 @@ type contentHeader struct {
 	tableHeaders            [tableCount]tableHeader
 	patternHeader           patternHeader
 	denyRules               denyRuleHeader
+	subjectSuspensions      subjectSuspensionHeader
 }
 
 // NewShared returns an empty index in zeroed memory, which other processes can pass to OpenReader.

@@ -9,6 +9,8 @@ var (
 	EverySpellingIsRecorded = newRule(Format6, "EverySpellingIsRecorded")
 	// ReinstatementsKeepOffboarding lets ReinstateSubject end the suspension of a subject that SCIM has offboarded only on request.
 	ReinstatementsKeepOffboarding = newRule(Format6, "ReinstatementsKeepOffboarding")
+	// SuspensionsExcludeFromEveryone makes a grant to everyone answer REVOKED for a suspended subject.
+	SuspensionsExcludeFromEveryone = newRule(Format6, "SuspensionsExcludeFromEveryone")
 	// ImportBlocksCoverReusedNames keeps an unfinished import from giving access to any letter case of an offboarded
 	// subject, and to or through a group that reuses the name of a deleted one.
 	ImportBlocksCoverReusedNames = newRule(Format6, "ImportBlocksCoverReusedNames")

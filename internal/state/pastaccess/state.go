@@ -25,6 +25,8 @@ type State struct {
 	actionSets   map[string]model.ActionSet
 	conditions   map[string]model.Condition
 	denyRules    map[string]*pb.DenyRule
+	// isSuspended has the subjects that the grants to everyone exclude.
+	isSuspended map[string]bool
 	// idsByHolder is for the revocation of a subject. lastSequence is that of the newest ID so far.
 	idsByHolder  map[string][]model.ID
 	lastSequence uint64
@@ -40,7 +42,7 @@ func buildState(events []auditlog.Event, at model.Time) *State {
 	s := &State{
 		at: at, graph: index.New(), records: map[model.ID]entity.Grant{}, idsByListing: map[keyspace.Listing][]model.ID{},
 		actionSets: map[string]model.ActionSet{}, conditions: map[string]model.Condition{}, denyRules: map[string]*pb.DenyRule{},
-		idsByHolder: map[string][]model.ID{}, pathsByDelegator: map[string][]model.ID{},
+		idsByHolder: map[string][]model.ID{}, pathsByDelegator: map[string][]model.ID{}, isSuspended: map[string]bool{},
 	}
 	slices.SortStableFunc(events, func(a, b auditlog.Event) int { return slices.Compare(a.Order[:], b.Order[:]) })
 	for _, event := range events {
@@ -55,6 +57,9 @@ func buildState(events []auditlog.Event, at model.Time) *State {
 	}
 	for _, id := range ids {
 		s.indexRecord(s.records[id])
+	}
+	for subject := range s.isSuspended {
+		s.graph.SetSubjectSuspension(model.SubjectSuspension{Subject: subject, IsSuspended: true, ChangedIndex: policyIndex})
 	}
 	for _, condition := range s.conditions {
 		s.graph.PutCondition(condition)

@@ -177,6 +177,8 @@ func (e *explainer) findPathTo(grantee string) index.Access {
 func findPathToGrantee(snapshot *index.Snapshot, subject, grantee string) index.Access {
 	if group, isGroup := model.ParseGroupKey(grantee); isGroup && group != model.EveryoneGroup {
 		return snapshot.FindMembership(subject, group)
+	} else if isGroup && snapshot.IsSubjectSuspended(subject) {
+		return index.Access{Decision: model.Decision{Reason: pb.Reason_REVOKED}}
 	}
 	return index.Access{Decision: model.Decision{Reason: pb.Reason_ALLOWED, NotBefore: model.MinTime, ExpiresAt: model.MaxTime}}
 }

@@ -94,6 +94,7 @@ func (w PolicyWriter) PutSuspension(subject string, isByProvisioner bool, provis
 	t := w.transaction
 	wasSuspended := t.Summary.Access.IsSuspended(subject)
 	w.getMutableAccess().SuspendSubject(subject)
+	w.publishSuspension(subject)
 	if t.HasRule(migration.SuspensionsNameProvisioner) {
 		// A suspension that is repeated after a data loss can be all that remains of a user.
 		suspension := &wire.StoredSuspension{ByProvisioner: true, BeganInFormat4: !t.Summary.Access.IsQuarantined()}
@@ -114,6 +115,7 @@ func (w PolicyWriter) DeleteSuspension(subject string) {
 	t := w.transaction
 	t.GetPersonWriter().SetRefusedUserIDs(subject, nil)
 	w.getMutableAccess().ReinstateSubject(subject)
+	w.publishSuspension(subject)
 	t.deleteValue(newSuspensionKey(subject))
 	t.Directory.deleteSuspendedUser(subject)
 	t.Requests.countReinstatement(subject)

@@ -56,6 +56,7 @@ type indexWriter interface {
 	AddDenyRule(rule model.DenyRule)
 	EndDenyRule(rule model.DenyRule)
 	PutCondition(next model.Condition)
+	SetSubjectSuspension(next model.SubjectSuspension)
 }
 
 // loadGlobalState writes all of the check index but the grants, which must precede it.
@@ -72,6 +73,7 @@ func (l loader) loadGlobalState(target indexWriter) {
 		return true
 	})
 	l.indexDenyRules(target)
+	l.Summary.indexSuspensions(target)
 	for _, stored := range l.Summary.conditions {
 		target.PutCondition(toCondition(l.Summary, stored))
 	}

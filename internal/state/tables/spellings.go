@@ -229,4 +229,5 @@ func (w SpellingWriter) setSuspensionIgnoresCase(subject string, ignoresCase boo
 	suspension.IgnoresCase = ignoresCase
 	t.putValue(newSuspensionKey(subject), suspension)
 	t.Policy.getMutableAccess().SetSuspensionIgnoresCase(subject, ignoresCase)
+	t.Policy.publishSuspension(subject)
 }

@@ -56,6 +56,8 @@ type Summary struct {
 	format4Index uint64
 	// format6Index is the index of the upgrade to Format6, or 0.
 	format6Index uint64
+	// subjectSuspensionIndex is the last index at which publishSuspension changed the check index, or 0.
+	subjectSuspensionIndex uint64
 	// personMigrationKey is where AdvanceMigration continues, or empty.
 	personMigrationKey []byte
 }
@@ -86,6 +88,7 @@ func (s *Summary) EncodeProgress() *wire.StoredProgress {
 		ClusterFormat:          s.clusterFormat,
 		Format4Index:           s.format4Index,
 		Format6Index:           s.format6Index,
+		SubjectSuspensionIndex: s.subjectSuspensionIndex,
 		PersonMigrationKey:     s.personMigrationKey,
 	}
 }
@@ -115,31 +118,32 @@ func (l loader) loadSummary() *Summary {
 	l.getValue(ProgressKey, &progress)
 	l.getValue(membershipKey, membership)
 	summary := &Summary{
-		Index:              progress.Index,
-		Term:               progress.Term,
-		Floor:              model.Time(progress.FloorUnixNanos),
-		AcceptedTime:       model.Time(progress.AcceptedUnixNanos),
-		closedIDs:          progress.ClosedIds,
-		Membership:         membership,
-		Nodes:              record.Nodes,
-		Trust:              record,
-		Access:             l.loadAccess(migration.DecodeFormat(progress.ClusterFormat)),
-		GrantsSuspended:    progress.SuspendedBeforeIndex != 0,
-		AccessChangedIndex: progress.AccessChangedIndex,
-		entitlements:       l.loadEntitlements(),
-		denyRules:          l.loadDenyRules(),
-		conditions:         l.loadConditions(),
-		audit:              auditlog.DecodeChain(progress.Audit),
-		purge:              decodePurgeProgress(progress.Purge),
-		buckets:            l.Listings.ListBuckets(0),
-		defaultQuota:       progress.DefaultQuota,
-		quotaPeak:          progress.QuotaPeak,
-		capacity:           progress.Capacity,
-		historyID:          progress.HistoryId,
-		format4Index:       progress.Format4Index,
-		format6Index:       progress.Format6Index,
-		personMigrationKey: progress.PersonMigrationKey,
-		clusterFormat:      progress.ClusterFormat,
+		Index:                  progress.Index,
+		Term:                   progress.Term,
+		Floor:                  model.Time(progress.FloorUnixNanos),
+		AcceptedTime:           model.Time(progress.AcceptedUnixNanos),
+		closedIDs:              progress.ClosedIds,
+		Membership:             membership,
+		Nodes:                  record.Nodes,
+		Trust:                  record,
+		Access:                 l.loadAccess(migration.DecodeFormat(progress.ClusterFormat)),
+		GrantsSuspended:        progress.SuspendedBeforeIndex != 0,
+		AccessChangedIndex:     progress.AccessChangedIndex,
+		entitlements:           l.loadEntitlements(),
+		denyRules:              l.loadDenyRules(),
+		conditions:             l.loadConditions(),
+		audit:                  auditlog.DecodeChain(progress.Audit),
+		purge:                  decodePurgeProgress(progress.Purge),
+		buckets:                l.Listings.ListBuckets(0),
+		defaultQuota:           progress.DefaultQuota,
+		quotaPeak:              progress.QuotaPeak,
+		capacity:               progress.Capacity,
+		historyID:              progress.HistoryId,
+		format4Index:           progress.Format4Index,
+		format6Index:           progress.Format6Index,
+		subjectSuspensionIndex: progress.SubjectSuspensionIndex,
+		personMigrationKey:     progress.PersonMigrationKey,
+		clusterFormat:          progress.ClusterFormat,
 		dataLoss: dataLoss{
 			suspendedBeforeIndex:   progress.SuspendedBeforeIndex,
 			suspensionChangedIndex: progress.SuspensionChangedIndex,

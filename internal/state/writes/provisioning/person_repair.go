@@ -19,8 +19,11 @@ import (
 // maxRepairedSubjectCount replaces tables.MaxPersonSubjectCount in the repair, which cannot refuse a user.
 const maxRepairedSubjectCount = 4 * tables.MaxPersonSubjectCount
 
-// StartPersonRepair schedules the repair.
-func StartPersonRepair(e *execution.Context) { e.GetPersonWriter().StartMigration() }
+// StartPersonRepair schedules the repair, and excludes the suspended subjects from the grants to everyone.
+func StartPersonRepair(e *execution.Context) {
+	tables.PublishSuspensions(e.Transaction)
+	e.GetPersonWriter().StartMigration()
+}
 
 // AdvancePersonRepair does the part of the repair that fits in the current log entry, if one is in progress.
 func AdvancePersonRepair(e *execution.Context) {

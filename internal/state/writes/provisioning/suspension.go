@@ -49,7 +49,7 @@ func NewSuspendSubject(request *pb.SuspensionRequest) execution.Operation {
 	return suspendSubjectOperation{suspensionOperation{request}}
 }
 
-// ExecuteWrite revokes the subject's grants permanently, so checks need not know about suspensions.
+// ExecuteWrite revokes the subject's grants permanently, so only the grants to everyone depend on the suspension itself.
 func (o suspendSubjectOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
 	if refusal := e.Authorize(access.SuspendSubject, access.Cluster); refusal != nil {
 		return refusal
@@ -122,7 +122,7 @@ func suspendSubject(e *execution.Context, request *pb.SuspensionRequest, isByPro
 	deactivateAssignments(e, request.Subject)
 	endGrantsAndRequests(e, request.Subject, request.Reason)
 	e.Policy.PutSuspension(request.Subject, isByProvisioner, provisioner)
-	e.Change.Kind = pb.Change_SUBJECT_SUSPENDED
+	e.Change.Kind, e.Change.ExcludesFromEveryone = pb.Change_SUBJECT_SUSPENDED, e.HasRule(migration.SuspensionsExcludeFromEveryone)
 }
 
 func endGrantsAndRequests(e *execution.Context, subject, reason string) {
