@@ -14,11 +14,7 @@ import (
 	"polaris.example/grantd/internal/wire/frame"
 )
 
-const (
-	// maxHandshakeCount bounds the unauthenticated connections; more wait in the listen backlog.
-	maxHandshakeCount = 512
-	readBufferSize    = 16 << 10 // one TLS record
-)
+const readBufferSize = 16 << 10 // one TLS record
 
 var errSuperseded = errors.New("the sender opened a newer connection")
 
@@ -28,24 +24,29 @@ type inboundKey struct {
 }
 
 func (t *Transport) acceptConnections() {
-	handshakes := make(chan struct{}, maxHandshakeCount)
+	var handshakes handshakeSlots
 	for {
-		handshakes <- struct{}{}
 		socket, err := t.listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
 		if err != nil {
-			<-handshakes
 			t.unknownLog.Do(func() { t.options.Logger.Warn("cannot accept peer connection", "error", err) })
 			time.Sleep(dialInterval)
 			continue
 		}
+		slot, tlsConfig := &handshakeSlot{}, t.newTLSConfig()
+		tlsConfig.GetConfigForClient = func(*tls.ClientHelloInfo) (*tls.Config, error) {
+			slot.hasClientHello.Store(true)
+			return nil, nil
+		}
+		c := t.newConnection(tls.Server(rawsocket.WrapConnection(socket), tlsConfig))
+		slot.cancel = c.cancel
+		handshakes.acquireSlot(slot)
 		t.receivers.Go(func() {
-			c := t.newConnection(tls.Server(rawsocket.WrapConnection(socket), t.newTLSConfig()))
 			defer close(c.served)
 			hello, err := t.receiveHello(c)
-			<-handshakes
+			handshakes.releaseSlot(slot)
 			if err == nil {
 				err = t.serveConnection(c, hello)
 			} else if hello != nil { // without a Hello it was an abandoned attempt, or no replica
