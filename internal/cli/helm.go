@@ -2,30 +2,40 @@ package cli
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"polaris.example/grantd/internal/base/wait"
 	"polaris.example/grantd/internal/ops/deployment"
 )
 
 func newHelmValuesCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "helm-values --directory DIRECTORY",
-		Short: "Print the nodes' configuration and keys as values for the Helm chart",
-		Long: `Print the nodes' configuration and keys as values for the Helm chart.
+		Short: "Print the nodes' configuration and certificates as values for the Helm chart",
+		Long: `Print the nodes' configuration and certificates as values for the Helm chart.
 
 The nodes must have the names of the release's pods: RELEASE-0, RELEASE-1 and so on.
-The output has their private keys, but not the key of the certificate authority.`,
+The values have no private key. deploy/helm/send-keys gives each pod those of its own node.`,
 		Example: "  grantd helm-values --directory prod | helm upgrade grantd deploy/helm/grantd --values values.yaml --values -",
 		Args:    cobra.NoArgs,
 	}
 	directory := command.Flags().String("directory", "", "the `directory` that init wrote")
 	release := command.Flags().String("release", "grantd", "the `name` of the Helm release")
 	isNewCluster := command.Flags().Bool("new-cluster", false, "for the first installation: treat empty volumes as new for one hour")
+	keysNode := command.Flags().String("private-keys", "", "print the private keys of the node `name` instead, for deploy/helm/send-keys")
 	requireFlags(command, "directory")
 	command.RunE = func(command *cobra.Command, _ []string) error {
+		if command.Flags().Changed("private-keys") {
+			keys, err := deployment.Deployment(*directory).ExportPodKeys(*keysNode)
+			if err == nil {
+				_, err = fmt.Fprintf(command.OutOrStdout(), "%s\n", keys)
+			}
+			return err
+		}
 		var foundingDeadline time.Time
 		if *isNewCluster {
 			foundingDeadline = time.Now().Add(deployment.FoundingPeriod)
@@ -48,10 +58,28 @@ func newPreparePodCommand() *cobra.Command {
 		Hidden: true, Args: cobra.ExactArgs(3),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			isDiskCreated, err := deployment.PreparePod(arguments[0], arguments[1], arguments[2], time.Now())
+			if errors.Is(err, deployment.ErrPodKeysMissing) {
+				command.PrintErrf("Waiting, because %v. Run deploy/helm/send-keys.\n", err)
+			}
+			// Each attempt reads the Secret again, because an update of the release can change it meanwhile.
+			for errors.Is(err, deployment.ErrPodKeysMissing) && wait.Sleep(command.Context(), time.Second) == nil {
+				isDiskCreated, err = deployment.PreparePod(arguments[0], arguments[1], arguments[2], time.Now())
+			}
 			if err == nil && isDiskCreated {
 				_, err = fmt.Fprintln(command.OutOrStdout(), "Created the disk of a new cluster.")
 			}
 			return err
+		},
+	}
+}
+
+// newStorePodKeysCommand is what deploy/helm/send-keys runs in a pod.
+func newStorePodKeysCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "store-pod-keys VOLUME_DIRECTORY", Short: "Write the private keys on standard input to a pod's volume",
+		Hidden: true, Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return deployment.StorePodKeys(command.InOrStdin(), arguments[0])
 		},
 	}
 }

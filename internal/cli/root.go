@@ -31,7 +31,8 @@ func newRootCommand() *cobra.Command {
 	)
 	root.AddCommand(
 		newServeCommand(), newCheckProcessCommand(), newWitnessCommand(), newAgentCommand(),
-		newInitCommand(), newHelmValuesCommand(), newPreparePodCommand(), newKubernetesConfigCommand(), newDevCommand(), newTestServerCommand(),
+		newInitCommand(), newHelmValuesCommand(), newPreparePodCommand(), newStorePodKeysCommand(),
+		newKubernetesConfigCommand(), newDevCommand(), newTestServerCommand(),
 		newDemoCommand(), newBenchCommand(), newVersionCommand(),
 	)
 	return root

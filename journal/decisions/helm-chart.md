@@ -18,7 +18,8 @@ The cost is that a deleted claim must come back through Helm. The StatefulSet's 
 
 ## Files
 
-All pods share one template, so they share one Secret. An init container copies the pod's own files into memory, and no other container mounts the Secret.
+All pods share one template, so they share one Secret, which has only public files. An init container copies the pod's own files into memory, together with the private keys on its volume.
+[A bug](../bugs/chart-gives-every-machine-all-keys.md) has the options for those keys.
 Every change is therefore a rolling update, and a bad configuration stops after one pod.
 
 ## Founding

@@ -69,7 +69,8 @@ func TestChartRendersOneOfThreeRegions(t *testing.T) {
 	testutil.RequireEqual(t, "zones", p.requireCommand("kubectl get storageclasses --output jsonpath={..values[0]}"), "zone-0 zone-1")
 	testutil.RequireEqual(t, "host names", p.requireCommand("kubectl get services --output jsonpath={..annotations.hostname}"),
 		"east-0.grantd.example east-1.grantd.example")
-	testutil.RequireEqual(t, "peer key count", strings.Count(manifests, ".peer.key:"), 2)
+	testutil.RequireEqual(t, "certificate count", strings.Count(manifests, ".server.crt:"), 2)
+	testutil.RequireEqual(t, "private key count", strings.Count(manifests, ".key:"), 0)
 }
 
 func TestChartPassesLintAndIncludesTheAlerts(t *testing.T) {

@@ -84,6 +84,7 @@ func startKubelet(p *controlPlane, addressPrefix string) *kubelet {
 	directory, err := os.MkdirTemp("", "pods")
 	harness.RequireNoError(p.t, err)
 	k := &kubelet{controlPlane: p, directory: directory, addressPrefix: addressPrefix}
+	k.installPrograms()
 	var workers sync.WaitGroup
 	workers.Go(func() {
 		stopByUID := map[string]context.CancelFunc{}
@@ -139,14 +140,21 @@ func (k *kubelet) runContainers(ctx context.Context, p pod) (err error) {
 	for _, c := range containers {
 		command, output := k.newCommand(p, c, append([]string{entrypoint}, c.Args...)), &strings.Builder{}
 		command.Stdout, command.Stderr = output, output
+		if err := command.Start(); err != nil {
+			return err
+		}
+		disableExec := k.enableExec(p, c)
+		defer disableExec()
 		if c.RestartPolicy == "" && slices.ContainsFunc(p.Spec.InitContainers, func(other container) bool { return other.Name == c.Name }) {
-			if err := command.Run(); err != nil {
+			cancelKill := context.AfterFunc(ctx, func() { _ = command.Process.Kill() })
+			err := command.Wait()
+			disableExec()
+			if !cancelKill() {
+				return nil
+			} else if err != nil {
 				return fmt.Errorf("container %s: %w\n%s", c.Name, err, output)
 			}
 			continue
-		}
-		if err := command.Start(); err != nil {
-			return err
 		}
 		defer func() {
 			_ = wait.Sleep(k.t.Context(), time.Duration(c.Lifecycle.PreStop.Sleep.Seconds)*time.Second)
@@ -175,9 +183,13 @@ func (k *kubelet) runContainers(ctx context.Context, p pod) (err error) {
 }
 
 func (k *kubelet) newCommand(p pod, c container, commandLine []string) *exec.Cmd {
+	executable := harness.GetExecutable(k.t)
+	if c.Image == imageRepository+":"+releasedImageTag {
+		executable = k.getReleasedExecutable()
+	}
 	arguments := []string{
 		"--die-with-parent", "--proc", "/proc", "--dev", "/dev", "--chdir", "/", "--unsetenv", "TMPDIR", "--cap-drop", "ALL",
-		"--ro-bind", harness.GetExecutable(k.t), entrypoint, "--ro-bind-try", "/lib", "/lib", "--ro-bind-try", "/lib64", "/lib64",
+		"--ro-bind", executable, entrypoint, "--ro-bind-try", "/lib", "/lib", "--ro-bind-try", "/lib64", "/lib64",
 	}
 	for _, mount := range c.VolumeMounts {
 		option := map[bool]string{false: "--bind", true: "--ro-bind"}[mount.ReadOnly]

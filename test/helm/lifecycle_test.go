@@ -50,22 +50,33 @@ type release struct {
 	deploymentDirectory string
 }
 
-func TestReleaseServesThroughUpdatesAndRecoversFromLostVolumes(t *testing.T) {
-	harness.RunInParallel(t)
+// newRelease starts an empty Kubernetes cluster, and returns the arguments of grantd that create the deployment directory.
+func newRelease(t *testing.T) (_ *release, commandLine string) {
 	addressPrefix := fmt.Sprintf("127.%d.%d.1", 1+rand.N(250), rand.N(250))
 	r := &release{startKubelet(startControlPlane(t), addressPrefix), t.TempDir()}
 	// A test machine's kernel clock need not be synchronized.
-	commandLine := "init --host-clock may-freeze --witness-source simulated"
+	commandLine = "init --host-clock may-freeze --witness-source simulated"
 	for index := range 6 {
 		commandLine += fmt.Sprintf(" --node grantd-%d,%c,%s%[1]d,host-%[1]d", index, 'a'+index/2, addressPrefix)
 	}
-	r.waitForCommand(commandLine)
-	r.applyChart(exportValues(t, r.deploymentDirectory, "--new-cluster"))
+	return r, commandLine
+}
+
+func (r *release) foundCluster() {
 	r.waitForCommand("recover confirm-disks --endpoint " + r.getEndpoint(0))
 	r.waitForRollout()
 	r.waitForCommand("role add serviceaccount:shop:default checker")
 	r.waitForCommand("role add serviceaccount:agents:grantd-agent checker")
 	r.waitForCommand("grant user:alice read reports/q1 --ttl 1h")
+}
+
+func TestReleaseServesThroughUpdatesAndRecoversFromLostVolumes(t *testing.T) {
+	harness.RunInParallel(t)
+	r, initCommandLine := newRelease(t)
+	r.waitForCommand(initCommandLine)
+	r.applyChart(exportValues(t, r.deploymentDirectory, "--new-cluster"))
+	r.foundCluster()
+	r.requireIsolatedKeys()
 
 	stopLoad := startLoad(t, r.newClient(0, false), r.connectAgents())
 	defer stopLoad()
@@ -73,6 +84,7 @@ func TestReleaseServesThroughUpdatesAndRecoversFromLostVolumes(t *testing.T) {
 	r.drainMachine()
 	r.replaceVolume()
 	stopLoad()
+	r.requireIsolatedKeys()
 	for index, zone := range "aabbcca" {
 		testutil.RequireEqual(t, fmt.Sprint("zone of pod ", index), r.getMachine(index)[:1], string(zone))
 		r.waitForCommand("check user:alice read reports/q1 --node grantd-" + fmt.Sprint(index))
@@ -117,6 +129,7 @@ func (r *release) newClient(ordinal int, disableDiscovery bool) *client.Client {
 func (r *release) applyChart(flags ...string) {
 	r.requireCommand("helm upgrade --install grantd --namespace grantd",
 		append(flags, chart, requiredValues, "--values", writeTemporaryFile(r.t, fmt.Sprintf(valuesFormat, r.URL)))...)
+	r.sendKeys()
 }
 
 func (r *release) waitForRollout() {
@@ -147,11 +160,7 @@ func (r *release) connectAgents() (agents []*harness.JSONClient) {
 
 // updateKeysSettingsAndNodes rotates the keys of a voter, changes a setting and adds a check replica in one rolling update.
 func (r *release) updateKeysSettingsAndNodes() {
-	keyDirectory := filepath.Join(r.t.TempDir(), "keys")
-	r.waitForCommand("node rotate grantd-2 --output", keyDirectory)
-	for _, name := range []string{"peer.key", "witness.key", "server.key", "server.crt"} {
-		harness.RequireNoError(r.t, os.Rename(filepath.Join(keyDirectory, name), filepath.Join(r.deploymentDirectory, "nodes/grantd-2", name)))
-	}
+	r.rotateKeys("grantd-2")
 	r.waitForCommand("node add grantd-6 --site a --zone host-6 --host " + r.getEndpoint(6))
 	r.waitForCommand("authority rotate")
 	r.applyChart(exportValues(r.t, r.deploymentDirectory), "--set=settings.audit_archive_max_mib=2000000")
@@ -184,6 +193,7 @@ func (r *release) replaceVolume() {
 	r.requireCommand("kubectl delete --namespace grantd pod/grantd-4 pvc/state-grantd-4")
 	harness.RequireNoError(r.t, os.RemoveAll(filepath.Join(r.directory, "claims/state-grantd-4")))
 	r.requireCommand("helm upgrade grantd --namespace grantd --reuse-values", chart)
+	r.sendKeys()
 	r.waitForRollout()
 }
 

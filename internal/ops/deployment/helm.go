@@ -22,8 +22,8 @@ const (
 	FoundingPeriod = time.Hour
 )
 
-// credentialFileNames are the files of a node's directory besides its configuration and its data.
-var credentialFileNames = []string{caCertFileName, serverCertFileName, serverKeyFileName, peerKeyFileName, witnessKeyFileName}
+// certificateFileNames are the files of a node's directory besides its configuration, its private keys and its data.
+var certificateFileNames = []string{caCertFileName, serverCertFileName}
 
 // HelmValues is the value "deployment" of the chart in deploy/helm/grantd.
 type HelmValues struct {
@@ -36,10 +36,12 @@ type HelmValues struct {
 	FoundingDeadline string `json:"foundingDeadline"`
 }
 
-// HelmNode is the content of one node's directory.
+// HelmNode is the public content of one node's directory. Every Kubernetes machine that runs any node can read it.
 type HelmNode struct {
 	Config config.Config     `json:"config"`
 	Files  map[string]string `json:"files"`
+	// KeysDigest identifies the result of ExportPodKeys that the node's pod must find on its volume.
+	KeysDigest string `json:"keysDigest"`
 }
 
 // ExportHelmValues returns the values for the nodes RELEASE-0, RELEASE-1 and so on. foundingDeadline is zero unless the cluster is new.
@@ -103,7 +105,7 @@ func (d Deployment) exportHelmNode(name string, template *config.Config) (HelmNo
 		return node, err
 	}
 	node.Config.ClusterID, node.Config.Nodes, node.Config.TrustRecord = template.ClusterID, template.Nodes, template.TrustRecord
-	for _, fileName := range credentialFileNames {
+	for _, fileName := range certificateFileNames {
 		path := filepath.Join(d.GetNodeDirectory(name), fileName)
 		if fileName == caCertFileName {
 			path = d.GetNodeCAPath()
@@ -114,7 +116,9 @@ func (d Deployment) exportHelmNode(name string, template *config.Config) (HelmNo
 		}
 		node.Files[fileName] = string(content)
 	}
-	return node, nil
+	keys, err := d.ExportPodKeys(name)
+	node.KeysDigest = getKeysDigest(keys)
+	return node, err
 }
 
 // CheckNotFounded returns an error after MarkFounded. An empty Deployment has no record, and passes.

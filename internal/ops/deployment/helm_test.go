@@ -1,6 +1,7 @@
 package deployment
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -24,7 +25,10 @@ func TestEmptyVolumeIsNewOnlyBeforeTheFoundingDeadline(t *testing.T) {
 	secretDirectory, outputDirectory, node := t.TempDir(), t.TempDir(), values.Nodes[1]
 	encoded, err := json.Marshal(node.Config)
 	testutil.RequireNoError(t, err)
-	node.Files[configFileName] = string(encoded)
+	node.Files[configFileName], node.Files[keysDigestFileName] = string(encoded), node.KeysDigest
+	keys, err := files.ExportPodKeys("grantd-1")
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, StorePodKeys(bytes.NewReader(keys), outputDirectory))
 	for name, content := range node.Files {
 		testutil.RequireNoError(t, os.WriteFile(filepath.Join(secretDirectory, "grantd-1."+name), []byte(content), 0o600))
 	}

@@ -15,10 +15,11 @@ import (
 // foundingDeadlineFileName is the key of HelmValues.FoundingDeadline in the chart's Secret.
 const foundingDeadlineFileName = "founding-deadline"
 
-// PreparePod copies the files NAME.FILE from the chart's Secret to outputDirectory, so that the node's processes see no
-// other node's keys. Before the founding deadline, it gives a voter without a data directory the disk of a new cluster.
+// PreparePod fills outputDirectory with the files NAME.FILE of the chart's Secret and the private keys on the pod's volume.
+// It returns ErrPodKeysMissing until StorePodKeys has stored the keys that the Secret identifies.
+// Before the founding deadline, it gives a voter without a data directory the disk of a new cluster.
 func PreparePod(name, secretDirectory, outputDirectory string, now time.Time) (isDiskCreated bool, _ error) {
-	for _, fileName := range append([]string{configFileName}, credentialFileNames...) {
+	for _, fileName := range append([]string{configFileName}, certificateFileNames...) {
 		content, err := os.ReadFile(filepath.Join(secretDirectory, name+"."+fileName))
 		if err != nil {
 			return false, err
@@ -29,6 +30,9 @@ func PreparePod(name, secretDirectory, outputDirectory string, now time.Time) (i
 	}
 	settings, err := config.Load(filepath.Join(outputDirectory, configFileName))
 	if err != nil {
+		return false, err
+	}
+	if err := copyPodKeys(name, secretDirectory, filepath.Dir(settings.DataDirectory), outputDirectory); err != nil {
 		return false, err
 	}
 	deadlineText, err := os.ReadFile(filepath.Join(secretDirectory, foundingDeadlineFileName))

@@ -18,7 +18,7 @@
 allowPrivilegeEscalation: false, readOnlyRootFilesystem: true, capabilities: {drop: [ALL]}, seccompProfile: {type: RuntimeDefault}
 {{- end }}
 
-{{/* The files of all nodes, as a YAML map from NODE.FILE to base64. */}}
+{{/* The public files of all nodes, as a YAML map from NODE.FILE to base64. */}}
 {{- define "grantd.nodeFiles" -}}
 {{- if kindIs "invalid" .Values.confirmerCount }}
   {{- fail "confirmerCount is required. With 0, each check takes a round trip to another site. With N = 1 or 2 it stays within its site, and you declare that N+1 replicas in different zones of one site are never faulty at the same time. See docs/containers.md." }}
@@ -40,6 +40,7 @@ allowPrivilegeEscalation: false, readOnlyRootFilesystem: true, capabilities: {dr
   {{- $config := mustMergeOverwrite (deepCopy $node.config) $.Values.settings }}
   {{- range $field, $value := $fixed }}{{ $_ := set $config $field $value }}{{ end }}
 {{ $name }}.config.json: {{ toPrettyJson $config | b64enc }}
+{{ $name }}.keys-digest: {{ required "the values are from a grantd before 0.6.0 and have all private keys; pass the output of this version's `grantd helm-values`" $node.keysDigest | b64enc }}
   {{- range $fileName, $content := $node.files }}
 {{ $name }}.{{ $fileName }}: {{ b64enc $content }}
   {{- end }}

@@ -6,6 +6,7 @@
     {{- if and (eq .name $node.config.node) (or .voter (not $.Values.recovery.args)) }}{{ $podCount = add1 $ordinal }}{{ end }}
   {{- end }}
 {{- end }}
+# Every machine that runs a node can read this Secret, so it has no private key. Those are on each node's own volume.
 apiVersion: v1
 kind: Secret
 metadata:
