@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -231,6 +232,15 @@ func (r *release) restoreBackup(directory string) {
 	harness.RequireNoError(r.t, os.CopyFS(filepath.Join(r.directory, "claims/backup"), os.DirFS(directory)))
 	r.applyChart(exportValues(r.t, r.deploymentDirectory), "--set=recovery.volume.persistentVolumeClaim.claimName=backup",
 		"--set=recovery.args={backup,restore,/recovery/grantd.backup,--cluster-id=restored,--admin-cert-file=/recovery/recovery.crt}")
+	// The new pod runs the restore again, on the volume that the first has restored.
+	harness.WaitUntil(r.t, func() error {
+		connection, err := net.Dial("tcp", r.getEndpoint(1))
+		if err != nil {
+			return err
+		}
+		return connection.Close()
+	})
+	r.requireCommand("kubectl delete pod grantd-1 --namespace grantd")
 	r.waitForCommand("recover accept-data-loss", credentials...)
 	r.waitForCommand("recover accept-grants --without-replay --reason recovery", credentials...)
 	r.waitForRollout()

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/base/durable"
 	"polaris.example/grantd/internal/config"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/replica/logarchive"
@@ -47,6 +48,7 @@ type RestoreReport struct {
 // Restore fills a voter's empty data directory from a backup and the archived log, and then writes the
 // new cluster ID and nodes into its configuration. Until that last step the replica refuses
 // the disk as another cluster's, so an interrupted restore never serves.
+// A repetition with the same options and the former configuration keeps a completed disk, and replaces an incomplete one.
 func Restore(options RestoreOptions) (report RestoreReport, err error) {
 	settings, err := config.Load(options.ConfigPath)
 	if err != nil {
@@ -56,6 +58,11 @@ func Restore(options RestoreOptions) (report RestoreReport, err error) {
 	if err != nil {
 		return report, err
 	}
+	if completed, err := resumeRestore(settings.DataDirectory, options); err != nil {
+		return report, err
+	} else if completed != nil {
+		return *completed.Report, updateConfig(options.ConfigPath, options.ClusterID, completed.Nodes)
+	}
 	l, err := options.newLoader(settings)
 	if err != nil {
 		return report, err
@@ -63,12 +70,18 @@ func Restore(options RestoreOptions) (report RestoreReport, err error) {
 	defer l.output.closeLog()
 	err = useDisk(settings.DataDirectory, l.output.getDiskOptions(options.ClusterID), false, func(disk *storage.Disk) (err error) {
 		l.disk = disk
+		if err := saveRestoreReceipt(settings.DataDirectory, options, nil, nil); err != nil {
+			return err
+		}
 		if report, err = options.restoreDisk(l, settings, &restore); err != nil {
-			err = errors.Join(err, l.output.removeNewFiles())
+			err = errors.Join(err, l.output.removeNewFiles(), durable.RemoveFile(getReceiptPath(settings.DataDirectory)))
 		}
 		return err
 	})
 	if err != nil {
+		return report, err
+	}
+	if err := saveRestoreReceipt(settings.DataDirectory, options, &report, restore.Nodes); err != nil {
 		return report, err
 	}
 	return report, updateConfig(options.ConfigPath, options.ClusterID, restore.Nodes)
