@@ -64,6 +64,7 @@ func replaceJSON(path string, value any, mode fs.FileMode) error {
 }
 
 // ReplaceFile durably writes data to path. A concurrent reader sees the old or the new content, and so does one after an interruption.
+// Unless mode is private to the owner, a file that exists keeps its owner, group and mode, so that its readers keep their access.
 func ReplaceFile(path string, data []byte, mode fs.FileMode) error {
 	temporaryPath := path + ".tmp-" + rand.Text()
 	file, err := os.OpenFile(temporaryPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
@@ -71,6 +72,11 @@ func ReplaceFile(path string, data []byte, mode fs.FileMode) error {
 		return err
 	}
 	defer os.Remove(temporaryPath)
+	if previous, statError := os.Stat(path); statError == nil && mode&0o077 != 0 {
+		if err = errors.Join(copyOwner(file, previous), file.Chmod(previous.Mode().Perm())); err != nil {
+			return errors.Join(fmt.Errorf("cannot keep the owner and the mode of %s: %w", path, err), file.Close())
+		}
+	}
 	_, err = file.Write(data)
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err

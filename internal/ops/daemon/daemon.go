@@ -185,7 +185,7 @@ func RunReplica(ctx context.Context, options ReplicaOptions) (err error) {
 	if err != nil {
 		return err
 	}
-	go followTrustRecord(ctx, options.ConfigFile, replicaOptions.Config, backend)
+	go followTrustRecord(ctx, options.ConfigFile, replicaOptions.Config, backend, logger)
 	return serveReplica(ctx, backend, checkProcess, settings, logger)
 }
 

@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"context"
+	"log/slog"
 	"time"
 
 	"polaris.example/grantd/internal/base/wait"
@@ -14,13 +15,14 @@ import (
 const trustRecordPollInterval = 2 * time.Second
 
 // followTrustRecord passes each record that "node sync" writes into configFile to backend, until ctx ends.
-func followTrustRecord(ctx context.Context, configFile string, started protocol.Config, backend *replica.Replica) {
+func followTrustRecord(ctx context.Context, configFile string, started protocol.Config, backend *replica.Replica, logger *slog.Logger) {
+	isFailing := false
 	for latest := started.TrustRecord; wait.Sleep(ctx, trustRecordPollInterval) == nil; {
-		// An operator may be editing the file. The next start reports an error that remains.
-		if record, clusterID, err := config.LoadTrustRecord(
-			configFile,
-		); err == nil && clusterID == started.ClusterID &&
-			trust.IsNewer(record, latest) {
+		record, clusterID, err := config.LoadTrustRecord(configFile)
+		if err != nil && !isFailing {
+			logger.Warn("cannot read the configuration file; the replica continues, but would not start again", "error", err)
+		}
+		if isFailing = err != nil; !isFailing && clusterID == started.ClusterID && trust.IsNewer(record, latest) {
 			latest = record
 			backend.AdoptTrustRecord(record)
 		}
