@@ -144,6 +144,7 @@ func TestAddNodeExpectsNoEntry(t *testing.T) {
 
 // addTrustRecord gives a1 the server keys "shared", which a2 has too, "old" and "new".
 func addTrustRecord(status *pb.GetStatusResponse) {
+	status.ServerKey = []byte("new")
 	status.ClusterFormat = 5
 	status.TrustRecord = &pb.TrustRecord{Generation: 7, Machines: []*pb.TrustRecord_Machine{
 		{Node: "a1", ServerKeys: [][]byte{[]byte("shared"), []byte("old"), []byte("new")}}, {Node: "a2", ServerKeys: [][]byte{[]byte("shared")}},

@@ -28,13 +28,22 @@ func (c *nodeChange) retireMachineKeys() error {
 }
 
 // retireEarlierServerKeys makes the change retire the server keys of node, except for the newest and the one that it presents.
+// It retires none if node does not report which one that is.
 func (c *nodeChange) retireEarlierServerKeys(ctx context.Context, node *pb.Node) {
 	keys := trust.FindMachine(c.record, c.name).GetServerKeys()
 	if len(keys) < 2 {
 		return
 	}
+	reports := c.cluster.CollectClusterStatuses(ctx)
+	if !slices.ContainsFunc(reports, func(report StatusReport) bool {
+		return report.Status.GetNode() == c.name && len(report.Status.GetServerKey()) > 0
+	}) {
+		c.result.Notes = append(c.result.Notes, fmt.Sprintf(
+			"%s did not report its server certificate, so no server key is retired. Repeat this command once it runs.", node.GetName()))
+		return
+	}
 	c.retiredServerKeys = slices.Clone(keys[:len(keys)-1])
-	for _, report := range c.cluster.CollectClusterStatuses(ctx) {
+	for _, report := range reports {
 		isPresented := func(key []byte) bool { return bytes.Equal(key, report.Status.GetServerKey()) }
 		if slices.ContainsFunc(c.retiredServerKeys, isPresented) {
 			c.retiredServerKeys = slices.DeleteFunc(c.retiredServerKeys, isPresented)
