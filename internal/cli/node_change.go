@@ -71,6 +71,10 @@ func addZoneFlag(command *cobra.Command) *string {
 	return command.Flags().String("zone", "", "the `name` of the new machine's failure domain within its site, which confirmer_count needs")
 }
 
+func addHostClockFlag(command *cobra.Command) *string {
+	return command.Flags().String("host-clock", "", `the new machine's clock, as for init: "continuous", or by default "may-freeze"`)
+}
+
 func newNodeAddCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "add NAME --site SITE --host HOST[:PORT]",
@@ -83,11 +87,11 @@ itself once it runs. If the cluster could not be reached, repeat the command.`,
 	}
 	// This flag replaces the connection flag --site, which accepts only existing sites.
 	site := command.Flags().String("site", "", "the `name` of its site, which may be new")
-	address, zone := addHostFlag(command), addZoneFlag(command)
+	address, zone, hostClock := addHostFlag(command), addZoneFlag(command), addHostClockFlag(command)
 	addServerNameFlag(command)
 	requireFlags(command, "site", "host")
 	return newNodeChangeCommand(command, func(ctx context.Context, s *session, request admin.NodeRequest) error {
-		request.Zone = *zone
+		request.Zone, request.HostClock = *zone, *hostClock
 		result, err := s.cluster.AddNode(ctx, request, *site, *address)
 		if err != nil {
 			return err
@@ -113,10 +117,10 @@ command with the same --output and its --operation-id.`,
 		Example: "  grantd node replace b2 --host 10.0.2.9 --output b2 --directory prod",
 	}
 	address, outputDirectory := addHostFlag(command), addOutputFlag(command)
-	zone := addZoneFlag(command)
+	zone, hostClock := addZoneFlag(command), addHostClockFlag(command)
 	addServerNameFlag(command)
 	return newNodeChangeCommand(command, func(ctx context.Context, s *session, request admin.NodeRequest) error {
-		request.Zone = *zone
+		request.Zone, request.HostClock = *zone, *hostClock
 		result, err := s.cluster.ReplaceNode(ctx, request, *address, *outputDirectory)
 		if err != nil {
 			return err

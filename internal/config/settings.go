@@ -3,6 +3,7 @@ package config
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -127,4 +128,21 @@ func (c *Config) ReplaceSettings(settings Settings) error {
 	decoder.DisallowUnknownFields()
 	*c = Config{}
 	return decoder.Decode(c)
+}
+
+// ExpandArrays returns s with each array of objects replaced by the fields of its elements, such as "token_issuers[0].ca_file".
+// ReplaceSettings does not accept the result.
+func (s Settings) ExpandArrays() Settings {
+	expanded := Settings{}
+	for name, value := range s {
+		var elements []json.RawMessage
+		isExpanded := strings.HasPrefix(value, "[{") && json.Unmarshal([]byte(value), &elements) == nil
+		for index, element := range elements {
+			isExpanded = isExpanded && expanded.addObject(fmt.Sprintf("%s[%d].", name, index), element) == nil
+		}
+		if !isExpanded {
+			expanded[name] = value
+		}
+	}
+	return expanded
 }

@@ -44,6 +44,7 @@ func (s *diagnosisState) examineSettings() {
 
 // normalizeSettings leaves what must be equal on all nodes.
 func normalizeSettings(settings config.Settings) config.Settings {
+	settings = settings.ExpandArrays()
 	for name := range settings {
 		if config.IsMachineSetting(name) {
 			delete(settings, name)

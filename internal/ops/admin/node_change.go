@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 
 	"google.golang.org/protobuf/proto"
 
@@ -26,11 +27,13 @@ type NodeRequest struct {
 	// ServerNames and Zone are those of deployment.NodeSpec.
 	ServerNames []string
 	Zone        string
+	// HostClock describes a new machine. It defaults to may-freeze, because other machines' declarations do not hold for it.
+	HostClock string
 }
 
 func (r NodeRequest) newNodeSpec(site, address string) (deployment.NodeSpec, error) {
 	spec, err := deployment.NewNodeSpec(r.Name, site, address)
-	spec.ServerNames, spec.Zone = r.ServerNames, r.Zone
+	spec.ServerNames, spec.Zone, spec.HostClock = r.ServerNames, r.Zone, cmp.Or(r.HostClock, config.HostClockMayFreeze)
 	return spec, err
 }
 
@@ -75,10 +78,12 @@ type nodeChange struct {
 	// that has not saved it, so that the cluster compares the time of the operation ID instead.
 	expectedGeneration uint64
 	retiredServerKeys  [][]byte
+	isHostClockOmitted bool
 }
 
 func (c *Cluster) newNodeChange(request NodeRequest, status *pb.GetStatusResponse) *nodeChange {
 	change := &nodeChange{cluster: c, name: request.Name, status: status, result: NodeResult{OperationID: request.OperationID}}
+	change.isHostClockOmitted = request.HostClock == ""
 	if change.record = status.GetTrustRecord(); request.OperationID == "" {
 		change.expectedGeneration = change.record.GetGeneration()
 	}
@@ -189,11 +194,20 @@ func (c *Cluster) beginChangeWithoutQuorum(
 	return change, nil
 }
 
+func hasContinuousClock(status *pb.GetStatusResponse) bool {
+	settings, err := config.ParseSettings(status.GetSettings())
+	return err == nil && settings["host_clock"] == strconv.Quote(config.HostClockContinuous)
+}
+
 // adoptSettings gives the template the settings of the running nodes, before the directory of the node spec is written.
 func (c *nodeChange) adoptSettings(spec deployment.NodeSpec) (err error) {
 	c.result.Host = spec.Host
 	if c.result.Notes, err = c.cluster.Files.AdoptSettings(c.name, c.statuses); err != nil {
 		return err
+	}
+	if c.isHostClockOmitted && slices.ContainsFunc(c.statuses, hasContinuousClock) {
+		c.result.Notes = append(c.result.Notes,
+			`Without --host-clock, config.json has host_clock "may-freeze". Set "continuous" for faster checks if that holds for the new machine.`)
 	}
 	hasZone := func(status *pb.GetStatusResponse) bool { return status.GetProof().GetZone() != "" }
 	if spec.Zone == "" && slices.ContainsFunc(c.statuses, hasZone) {

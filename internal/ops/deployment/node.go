@@ -1,6 +1,7 @@
 package deployment
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -49,6 +50,8 @@ type NodeSpec struct {
 	Name, Site string
 	// Zone is the node's zone, and may be empty.
 	Zone string
+	// HostClock, unless empty, replaces the host_clock of the template.
+	HostClock string
 	// Host is the DNS name or IP address at which clients and peers reach the node.
 	Host                         string
 	GRPCPort, HTTPPort, PeerPort int
@@ -132,14 +135,14 @@ func generateNodes(base config.Config, specs []NodeSpec, isVoter bool) ([]genera
 	base.PeerAddressOverrides = nil
 	base.Nodes = slices.Clone(base.Nodes)
 
-	nodes := make([]generatedNode, len(specs))
+	nodes, defaultHostClock := make([]generatedNode, len(specs)), base.HostClock
 	for index, spec := range specs {
 		peerPublicKey, peerKey, peerError := ed25519.GenerateKey(nil)
 		witnessPublicKey, witnessKey, witnessError := ed25519.GenerateKey(nil)
 		if err := errors.Join(peerError, witnessError, config.ValidateZone(spec.Zone)); err != nil {
 			return nil, fmt.Errorf("node %q: %w", spec.Name, err)
 		}
-		base.Node, base.Zone = spec.Name, spec.Zone
+		base.Node, base.Zone, base.HostClock = spec.Name, spec.Zone, cmp.Or(spec.HostClock, defaultHostClock)
 		base.Nodes = append(
 			base.Nodes,
 			config.Node{Name: spec.Name, Site: spec.Site, Voter: isVoter, PeerKey: peerPublicKey, WitnessKey: witnessPublicKey},
@@ -150,7 +153,7 @@ func generateNodes(base config.Config, specs []NodeSpec, isVoter bool) ([]genera
 	for index := range nodes {
 		nodes[index].config.Nodes = base.Nodes
 	}
-	// The configurations differ only in Node, in Zone and in listen addresses that follow from Nodes.
+	// The configurations differ only in Node, Zone, HostClock and in listen addresses that follow from Nodes.
 	return nodes, base.Validate()
 }
 

@@ -48,8 +48,8 @@ func (d Deployment) AdoptSettings(name string, statuses []*pb.GetStatusResponse)
 
 // isInputFileSetting reports whether the setting names a file that a replica reads and that a new node's directory lacks.
 func isInputFileSetting(name string) bool {
-	section, _, _ := strings.Cut(name, ".")
-	return slices.Contains([]string{"oidc", "scim", "webhook"}, section) && config.IsPathSetting(name)
+	// The top-level paths name devices and outputs. Those within any section name inputs.
+	return strings.Contains(name, ".") && strings.HasSuffix(name, "_file")
 }
 
 // selectSettings takes the most common value of each setting.
@@ -72,15 +72,25 @@ func selectSettings(reported []config.Settings) (selected config.Settings, notes
 			case "host_clock":
 				// Only this value is safe on any machine.
 				value = strconv.Quote(config.HostClockMayFreeze)
-			case "oidc.console_url":
+			case "oidc.console_url", "independent_callers", "confirmer_count", "vmclock_marker_signals_snapshots":
+				// Except for the first, these are declarations, which a majority cannot make for another machine.
 				value = ""
+			case "max_unconfirmed_outage":
+				// Any duration above zero is a declaration.
+				if value = strconv.Quote(config.Duration(0).String()); countByValue[value] == 0 {
+					value = ""
+				}
 			}
 			notes = append(notes, fmt.Sprintf("Review %s in config.json: the running nodes differ in it.", name))
 		}
 		if selected[name] = value; value == "" {
 			delete(selected, name)
-		} else if isInputFileSetting(name) {
-			notes = append(notes, fmt.Sprintf("Also copy %s (%s) from a running node.", value, name))
+		}
+	}
+	expanded := selected.ExpandArrays()
+	for _, name := range slices.Sorted(maps.Keys(expanded)) {
+		if isInputFileSetting(name) {
+			notes = append(notes, fmt.Sprintf("Also copy %s (%s) from a running node.", expanded[name], name))
 		}
 	}
 	// This one is a statement about a machine's storage, and a wrong one hides a restore.

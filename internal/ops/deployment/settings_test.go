@@ -32,3 +32,29 @@ func TestSelectSettingsOfNodesThatDiffer(t *testing.T) {
 		}
 	}
 }
+
+func TestSelectSettingsNamesTheFilesOfIssuers(t *testing.T) {
+	_, notes := selectSettings([]config.Settings{{
+		"token_issuers":           `[{"issuer":"https://a"},{"issuer":"https://b","ca_file":"b.crt"}]`,
+		"service_account_issuers": `[{"ca_file":"cluster.crt","token_file":"token"}]`,
+	}})
+	for _, expected := range []string{`"b.crt" (token_issuers[1].ca_file)`, `"cluster.crt"`, `"token"`} {
+		if len(notes) != 3 || !strings.Contains(strings.Join(notes, "\n"), expected) {
+			t.Errorf("the notes are %q, expected three, one with %s", notes, expected)
+		}
+	}
+}
+
+func TestSelectSettingsMakesNoDeclarationThatANodeLacks(t *testing.T) {
+	declared := config.Settings{
+		"independent_callers": "true", "confirmer_count": "1", "vmclock_marker_signals_snapshots": "true", "max_unconfirmed_outage": `"1h0m0s"`,
+	}
+	for _, strict := range []config.Settings{{}, {"max_unconfirmed_outage": `"0s"`}} {
+		if selected, _ := selectSettings([]config.Settings{declared, declared, strict}); !maps.Equal(selected, strict) {
+			t.Errorf("selected %v, expected %v", selected, strict)
+		}
+	}
+	if selected, _ := selectSettings([]config.Settings{declared, declared}); !maps.Equal(selected, declared) {
+		t.Errorf("selected %v, expected the unanimous %v", selected, declared)
+	}
+}
