@@ -33,6 +33,12 @@ func (i *ServiceAccountIssuer) resolveFields(directory string) {
 	resolvePath(directory, &i.TokenFile)
 }
 
+func (i *ServiceAccountIssuer) hasSameKeysAndPrefix(other ServiceAccountIssuer) bool {
+	const defaultPrefix = ServiceAccountNamespace + ":"
+	return i.KeysURL != "" && i.KeysURL == other.KeysURL && i.Issuer != other.Issuer &&
+		cmp.Or(i.SubjectPrefix, defaultPrefix) == cmp.Or(other.SubjectPrefix, defaultPrefix)
+}
+
 func validateServiceAccountIssuers(issuers []ServiceAccountIssuer) error {
 	var problems []error
 	for index, issuer := range issuers {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 )
 
@@ -66,6 +67,10 @@ func (c *Config) validateSubjectPrefixes() error {
 		fields, prefixes = append(fields, "oidc"), append(prefixes, cmp.Or(c.OIDC.SubjectPrefix, tokenNamespace+":"))
 	}
 	for index, issuer := range c.ServiceAccountIssuers {
+		// Entries with the same keys are one Kubernetes cluster, which has two issuers during a change of its issuer.
+		if slices.ContainsFunc(c.ServiceAccountIssuers[:index], issuer.hasSameKeysAndPrefix) {
+			continue
+		}
 		fields = append(fields, fmt.Sprintf("service_account_issuers[%d]", index))
 		prefixes = append(prefixes, cmp.Or(issuer.SubjectPrefix, ServiceAccountNamespace+":"))
 	}

@@ -18,3 +18,14 @@ func TestNoSubjectPrefixStartsWithThatOfAnotherIssuer(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyIssuersOfOneKubernetesClusterShareAPrefix(t *testing.T) {
+	for keysURL, isValid := range map[string]bool{"https://one/keys": true, "https://two/keys": false, "": false} {
+		settings := Config{ServiceAccountIssuers: []ServiceAccountIssuer{
+			{Issuer: "https://old", KeysURL: "https://one/keys"}, {Issuer: "https://new", KeysURL: keysURL},
+		}}
+		if err := settings.validateSubjectPrefixes(); (err == nil) != isValid {
+			t.Errorf("keys_url %q: got %v, expected the validity %t", keysURL, err, isValid)
+		}
+	}
+}

@@ -44,7 +44,7 @@ func (v *Verifier) loadKeys() error {
 	if saved.Issuer != v.settings.Issuer || saved.BootID != bootID || saved.FetchedAt > now {
 		return fmt.Errorf("%s is from another boot or issuer", v.cachePath)
 	}
-	keys, err := parseKeySet(saved.Issuer, saved.Document)
+	keys, err := v.parseKeySet(saved.Document)
 	if err == nil {
 		v.latest.Store(&snapshot{keys: keys, fetchedAt: time.Now().Add(saved.FetchedAt - now), replaced: make(chan struct{})})
 	}

@@ -60,7 +60,7 @@ func fetchKeyDocument(ctx context.Context, httpClient *http.Client, keysURL, bea
 }
 
 // parseKeySet ignores the keys that it cannot use, as RFC 7517 section 5 asks.
-func parseKeySet(issuer string, document []byte) (*keySet, error) {
+func (v *Verifier) parseKeySet(document []byte) (*keySet, error) {
 	var content struct{ Keys []json.RawMessage }
 	if err := json.Unmarshal(document, &content); err != nil || content.Keys == nil {
 		return nil, fmt.Errorf("the key document %.64q is not a JSON Web Key Set", document)
@@ -73,12 +73,12 @@ func parseKeySet(issuer string, document []byte) (*keySet, error) {
 			signingKeys.PublicKeys = append(signingKeys.PublicKeys, key.Key)
 		}
 	}
-	// mapClaims checks the audience, and the replica checks the validity.
-	options := &gooidc.Config{SkipClientIDCheck: true, SkipExpiryCheck: true}
+	// mapClaims checks the audience, VerifyToken a followed issuer, and the replica the validity.
+	options := &gooidc.Config{SkipClientIDCheck: true, SkipExpiryCheck: true, SkipIssuerCheck: v.followedIssuers.Load() != nil}
 	for _, algorithm := range signingAlgorithms {
 		options.SupportedSigningAlgs = append(options.SupportedSigningAlgs, string(algorithm))
 	}
-	keys.signingKeys, keys.verifier = signingKeys, gooidc.NewVerifier(issuer, signingKeys, options)
+	keys.signingKeys, keys.verifier = signingKeys, gooidc.NewVerifier(v.settings.Issuer, signingKeys, options)
 	return keys, nil
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"slices"
 	"strings"
 
 	gooidc "github.com/coreos/go-oidc/v3/oidc"
@@ -21,7 +22,8 @@ const serviceAccountClaimPrefix = "system:serviceaccount:"
 
 // NewServiceAccountVerifier is NewVerifier for the service account tokens of one Kubernetes cluster.
 func NewServiceAccountVerifier(issuer config.ServiceAccountIssuer, logger *slog.Logger) (*Verifier, error) {
-	if issuer.Issuer == "" {
+	followsIssuer := issuer.Issuer == ""
+	if followsIssuer {
 		token, err := readTokenFile(issuer.TokenFile)
 		if err != nil {
 			return nil, err
@@ -37,13 +39,21 @@ func NewServiceAccountVerifier(issuer config.ServiceAccountIssuer, logger *slog.
 	if err != nil {
 		return nil, fmt.Errorf("ca_file: %w", err)
 	}
-	v.mapClaims = mapServiceAccountClaims
+	v.mapClaims, v.keysURL = mapServiceAccountClaims, issuer.KeysURL
+	if followsIssuer {
+		v.followedIssuers.Store(&[]string{issuer.Issuer})
+	}
 	v.cacheFileName = fmt.Sprintf("service-account-keys-%.8x.json", sha256.Sum256([]byte(issuer.Issuer+" "+issuer.KeysURL)))
 	if issuer.KeysURL != "" {
 		v.fetchDocuments = func(ctx context.Context) (*Provider, []byte, error) {
 			token, err := readTokenFile(issuer.TokenFile)
 			if err != nil {
 				return nil, nil, err
+			}
+			// The tokens of a former issuer stay accepted, because each pod renews its own at another time.
+			if current := parseUnverifiedIssuer(token); followsIssuer && current != "" && !v.hasIssuer(current) {
+				v.followedIssuers.Store(new(append(slices.Clone(*v.followedIssuers.Load()), current)))
+				logger.Info("token_file has a new issuer, whose tokens are now accepted too", "issuer", current)
 			}
 			document, err := fetchKeyDocument(ctx, v.httpClient, issuer.KeysURL, token)
 			return &Provider{KeysURL: issuer.KeysURL}, document, err

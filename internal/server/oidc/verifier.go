@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"fmt"
 	"log/slog"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -45,6 +47,10 @@ type Verifier struct {
 	// fetchDocuments returns the provider's endpoints and its key document.
 	fetchDocuments func(context.Context) (*Provider, []byte, error)
 	mapClaims      claimMapper
+	// followedIssuers is nil unless the issuer comes from a token file. It then has each issuer that the file has had.
+	followedIssuers atomic.Pointer[[]string]
+	// keysURL is empty unless it is configured.
+	keysURL string
 
 	latest atomic.Pointer[snapshot]
 	// refreshRequests has capacity 1, so concurrent requests merge.
@@ -148,7 +154,7 @@ func (v *Verifier) fetchInto(ctx context.Context, next *snapshot) error {
 	}
 	keys := next.keys
 	if keys == nil || !bytes.Equal(keys.document, document) {
-		if keys, err = parseKeySet(v.settings.Issuer, document); err != nil {
+		if keys, err = v.parseKeySet(document); err != nil {
 			return err
 		}
 	}
@@ -204,6 +210,9 @@ func (v *Verifier) VerifyToken(ctx context.Context, token string) (*wire.Caller,
 	if err != nil {
 		return nil, newRefusal(err.Error())
 	}
+	if v.followedIssuers.Load() != nil && !v.hasIssuer(verified.Issuer) {
+		return nil, newRefusal(fmt.Sprintf("its issuer %s is not that of token_file", model.Quote(verified.Issuer)))
+	}
 	caller, err := v.mapClaims(v.settings, verified)
 	if err != nil {
 		return nil, newRefusal(err.Error())
@@ -211,6 +220,13 @@ func (v *Verifier) VerifyToken(ctx context.Context, token string) (*wire.Caller,
 	caller.TokenId = model.NewTokenID(model.Time(caller.NotAfterUnixNanos), signature.UnsafePayloadWithoutVerification())
 	current.keys.storeCaller(token, caller)
 	return caller, nil
+}
+
+func (v *Verifier) hasIssuer(issuer string) bool {
+	if followed := v.followedIssuers.Load(); followed != nil {
+		return slices.Contains(*followed, issuer)
+	}
+	return issuer == v.settings.Issuer
 }
 
 func newRefusal(cause string) *apierror.Error {

@@ -1,10 +1,13 @@
 package oidc
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
 	"slices"
+	"sync"
+	"time"
 
 	"polaris.example/grantd/internal/config"
 	"polaris.example/grantd/internal/model"
@@ -12,7 +15,7 @@ import (
 	"polaris.example/grantd/internal/wire"
 )
 
-// VerifierSet has one Verifier for each issuer.
+// VerifierSet has one Verifier for each source of tokens. Only Kubernetes clusters can share an issuer.
 type VerifierSet []*Verifier
 
 // NewVerifierSet returns the Verifier of signIn, unless that is nil, followed by those of issuers and tokenIssuers.
@@ -31,8 +34,13 @@ func NewVerifierSet(
 		if err != nil {
 			return nil, fmt.Errorf("service_account_issuers[%d]: %w", index, err)
 		}
-		if set.findIssuer(verifier.settings.Issuer) >= 0 {
-			return nil, fmt.Errorf("service_account_issuers[%d]: the issuer %q is configured twice", index, verifier.settings.Issuer)
+		for _, other := range set.selectByIssuer(verifier.settings.Issuer) {
+			// An entry that follows its token file can arrive at an issuer that is listed for the same cluster.
+			isTransition := verifier.isSameCluster(other) && (verifier.followedIssuers.Load() == nil) != (other.followedIssuers.Load() == nil)
+			if signIn != nil && other == set[0] || other.keysURL == verifier.keysURL && !isTransition {
+				return nil, fmt.Errorf("service_account_issuers[%d]: the issuer %q is configured twice, expected another keys_url for each cluster",
+					index, verifier.settings.Issuer)
+			}
 		}
 		set = append(set, verifier)
 	}
@@ -41,7 +49,7 @@ func NewVerifierSet(
 		if err != nil {
 			return nil, fmt.Errorf("token_issuers[%d].ca_file: %w", index, err)
 		}
-		if set.findIssuer(issuer.Issuer) >= 0 {
+		if len(set.selectByIssuer(issuer.Issuer)) > 0 {
 			return nil, fmt.Errorf("token_issuers[%d]: the issuer %q is configured twice", index, issuer.Issuer)
 		}
 		set = append(set, verifier)
@@ -52,8 +60,13 @@ func NewVerifierSet(
 	return set, nil
 }
 
-func (s VerifierSet) findIssuer(issuer string) int {
-	return slices.IndexFunc(s, func(v *Verifier) bool { return v.settings.Issuer == issuer })
+func (s VerifierSet) selectByIssuer(issuer string) VerifierSet {
+	return slices.DeleteFunc(slices.Clone(s), func(v *Verifier) bool { return !v.hasIssuer(issuer) })
+}
+
+func (v *Verifier) isSameCluster(other *Verifier) bool {
+	return v.keysURL != "" && v.keysURL == other.keysURL && v.settings.SubjectPrefix == other.settings.SubjectPrefix &&
+		v.settings.ClientID == other.settings.ClientID
 }
 
 // VerifyToken calls the Verifier of the token's issuer. It does not parse a cached token. The set must not be empty.
@@ -64,11 +77,57 @@ func (s VerifierSet) VerifyToken(ctx context.Context, token string) (*wire.Calle
 		}
 	}
 	issuer := parseUnverifiedIssuer(token)
-	// Google can omit the scheme.
-	index := max(s.findIssuer(issuer), s.findIssuer("https://"+issuer))
-	if index < 0 && issuer != "" {
-		return nil, newRefusal(fmt.Sprintf("its issuer %s is not in oidc, token_issuers or service_account_issuers", model.Quote(issuer)))
+	candidates := s.selectByIssuer(issuer)
+	if len(candidates) == 0 {
+		// Google can omit the scheme.
+		candidates = s.selectByIssuer("https://" + issuer)
 	}
-	// Any Verifier explains why a token is malformed.
-	return s[max(index, 0)].VerifyToken(ctx, token)
+	switch {
+	case len(candidates) > 1:
+		return candidates.verifyBySigner(ctx, token)
+	case len(candidates) == 1:
+		return candidates[0].VerifyToken(ctx, token)
+	case issuer != "":
+		return nil, newRefusal(fmt.Sprintf("its issuer %s is not in oidc, token_issuers or service_account_issuers", model.Quote(issuer)))
+	default:
+		// Any Verifier explains why a token is malformed.
+		return s[0].VerifyToken(ctx, token)
+	}
+}
+
+// verifyBySigner calls the Verifier whose key has signed token, among several of one issuer.
+func (s VerifierSet) verifyBySigner(ctx context.Context, token string) (*wire.Caller, *apierror.Error) {
+	signers := s.selectBySigner(ctx, token)
+	if len(signers) == 0 {
+		failure := s.awaitRefreshes(ctx)
+		if signers = s.selectBySigner(ctx, token); len(signers) == 0 {
+			return nil, cmp.Or(failure, newRefusal("no cluster with its issuer has its signing key"))
+		}
+	}
+	if slices.ContainsFunc(signers[1:], func(other *Verifier) bool { return !signers[0].isSameCluster(other) }) {
+		return nil, newRefusal("several entries of service_account_issuers have both its issuer and its signing key")
+	}
+	return signers[0].VerifyToken(ctx, token)
+}
+
+func (s VerifierSet) selectBySigner(ctx context.Context, token string) VerifierSet {
+	return slices.DeleteFunc(slices.Clone(s), func(v *Verifier) bool {
+		keys := v.latest.Load().keys
+		return keys == nil || !keys.hasSigned(ctx, token)
+	})
+}
+
+// awaitRefreshes waits for a refresh of each Verifier that begins after this call, and returns the first failure.
+func (s VerifierSet) awaitRefreshes(ctx context.Context) *apierror.Error {
+	calledAt, failures := time.Now(), make([]*apierror.Error, len(s))
+	var workers sync.WaitGroup
+	for index, v := range s {
+		workers.Go(func() {
+			for current := v.latest.Load(); failures[index] == nil && current.fetchedAt.Before(calledAt); {
+				current, failures[index] = v.awaitRefresh(ctx, current)
+			}
+		})
+	}
+	workers.Wait()
+	return cmp.Or(failures...)
 }
