@@ -83,3 +83,16 @@ func newStorePodKeysCommand() *cobra.Command {
 		},
 	}
 }
+
+// newWaitForSpareVoterCommand is the Helm chart's hook before an update.
+func newWaitForSpareVoterCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "wait-for-spare-voter RELEASE", Short: "Fail unless a rolling update would keep the quorum", Hidden: true, Args: cobra.ExactArgs(1),
+	}
+	authorities := command.Flags().String("authorities", "", "the `content` of ca.crt")
+	urlsByVoter := command.Flags().StringToString("voters", nil, "the voters of all releases, as `NAME=URL,...`")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		return deployment.WaitForSpareVoter(command.Context(), arguments[0], *authorities, *urlsByVoter)
+	}
+	return command
+}

@@ -31,7 +31,7 @@ func newRootCommand() *cobra.Command {
 	)
 	root.AddCommand(
 		newServeCommand(), newCheckProcessCommand(), newWitnessCommand(), newAgentCommand(),
-		newInitCommand(), newHelmValuesCommand(), newPreparePodCommand(), newStorePodKeysCommand(),
+		newInitCommand(), newHelmValuesCommand(), newPreparePodCommand(), newStorePodKeysCommand(), newWaitForSpareVoterCommand(),
 		newKubernetesConfigCommand(), newDevCommand(), newTestServerCommand(),
 		newDemoCommand(), newBenchCommand(), newVersionCommand(),
 	)

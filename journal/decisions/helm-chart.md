@@ -14,7 +14,7 @@ A node's site is fixed by `init`, and deleting a pod is a reboot, so the chart m
 | **One StatefulSet, and claims of a StorageClass for each zone** | Yes | Yes |
 
 The cost is that a deleted claim must come back through Helm. The StatefulSet's own template names a class that does not exist, so a pod waits instead of starting in a wrong zone.
-`OrderedReady` cannot start a cluster, because no replica is ready alone. Under `Parallel`, an update restarts the last pod even if earlier ones are down.
+`OrderedReady` cannot start a cluster, because no replica is ready alone. Under `Parallel`, an update restarts the last pod even if earlier ones are down, so [a hook](../bugs/rolling-update-costs-quorum.md) precedes it.
 
 ## Files
 

@@ -35,9 +35,9 @@ type metadata struct {
 type pod struct {
 	Metadata metadata
 	Spec     struct {
-		NodeName, ServiceAccountName string
-		InitContainers, Containers   []container
-		Volumes                      []volume
+		NodeName, ServiceAccountName, RestartPolicy string
+		InitContainers, Containers                  []container
+		Volumes                                     []volume
 	}
 }
 
@@ -118,10 +118,24 @@ func (k *kubelet) reportError(err error) {
 
 // runPod runs the containers until ctx ends, and then deletes the pod.
 func (k *kubelet) runPod(ctx context.Context, p pod) error {
+	if p.Spec.RestartPolicy == "Never" {
+		return k.runHook(p)
+	}
 	if err := k.runContainers(ctx, p); err != nil {
 		return fmt.Errorf("pod %s: %w", p.Metadata.Name, err)
 	}
 	return k.callAPI(http.MethodDelete, p.getPath("pods", p.Metadata.Name), object{"gracePeriodSeconds": 0}, nil)
+}
+
+// runHook runs the only container of p to its end, and reports its output as the pod's message.
+func (k *kubelet) runHook(p pod) error {
+	c, phase := p.Spec.Containers[0], "Succeeded"
+	output, err := k.newCommand(p, c, append([]string{entrypoint}, c.Args...)).CombinedOutput()
+	if err != nil {
+		phase = "Failed"
+	}
+	status := object{"phase": phase, "message": string(output)}
+	return k.callAPI(http.MethodPatch, p.getPath("pods", p.Metadata.Name)+"/status", object{"status": status}, nil)
 }
 
 func (p pod) getPath(resource, name string) string {

@@ -90,6 +90,7 @@ func TestReleaseServesThroughUpdatesAndRecoversFromLostVolumes(t *testing.T) {
 		testutil.RequireEqual(t, fmt.Sprint("zone of pod ", index), r.getMachine(index)[:1], string(zone))
 		r.waitForCommand("check user:alice read reports/q1 --node grantd-" + fmt.Sprint(index))
 	}
+	r.refuseUpdateWithoutSpareVoter()
 	backupDirectory := t.TempDir()
 	r.waitForCommand("backup create", filepath.Join(backupDirectory, "grantd.backup"))
 	r.reinstallWithoutVolumes()
@@ -195,6 +196,20 @@ func (r *release) replaceVolume() {
 	harness.RequireNoError(r.t, os.RemoveAll(filepath.Join(r.directory, "claims/state-grantd-4")))
 	r.requireCommand("helm upgrade grantd --namespace grantd --reuse-values", chart)
 	r.sendKeys()
+	r.waitForRollout()
+}
+
+func (r *release) refuseUpdateWithoutSpareVoter() {
+	const getGeneration = "kubectl get statefulset grantd --namespace grantd --output jsonpath={.metadata.generation}"
+	generation := r.requireCommand(getGeneration)
+	r.requireCommand("kubectl cordon --selector " + zoneLabel + "=c")
+	r.requireCommand("kubectl delete --namespace grantd pod/grantd-4 pod/grantd-5")
+	r.requireCommand("kubectl wait --namespace grantd --timeout 90s statefulset/grantd --for jsonpath={.status.readyReplicas}=5")
+	r.requireFailure("wait-for-spare-voter", "helm upgrade grantd --namespace grantd --reuse-values --set=podAnnotations.a=b", chart)
+	message := r.requireCommand("kubectl get pod grantd-wait-for-spare-voter --namespace grantd --output jsonpath={.status.message}")
+	testutil.RequireEqual(r.t, "presence of the count in "+message, strings.Contains(message, "of 6 voters are ready, expected 5"), true)
+	testutil.RequireEqual(r.t, "generation of the StatefulSet", r.requireCommand(getGeneration), generation)
+	r.requireCommand("kubectl uncordon --selector " + zoneLabel + "=c")
 	r.waitForRollout()
 }
 
