@@ -152,3 +152,22 @@ func TestChangeWithoutASafeOrderIsRefused(t *testing.T) {
 	f.expectCommand(0, formatFile(0, "read, write"), "apply -", "101 to update")
 	f.expectCommand(0, formatFile(0, "write"), "apply -", "101 to update")
 }
+
+func TestKnownIssueLargeApplyInterruptsAMovedMember(t *testing.T) {
+	f := newApplyFixture(t)
+	const format = fileHeader + "groups: [{name: old}, {name: new}]\nmemberships: [{group: %s, subject: u0}]\n" +
+		"grants:\n- {group: old, actions: read, resource: a}\n- {group: new, actions: read, resource: a}\n"
+	f.applyFile(fmt.Sprintf(format, "old"), "")
+	next := fmt.Sprintf(format, "new")
+	for index := range 101 {
+		next += fmt.Sprintf("- {subject: filler%d, actions: read, resource: a}\n", index)
+	}
+	testutil.ExpectFailure(t, "which both files allow", func() error {
+		for range 4 {
+			if f.applyInSteps(next, 2); f.listAllowedQueries() == 0 {
+				return errors.New("an interrupted run refuses u0 read a, which both files allow")
+			}
+		}
+		return nil
+	})
+}

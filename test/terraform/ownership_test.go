@@ -140,3 +140,14 @@ func checkRemovedRequester(w *workspace) {
 	w.writeResources(format, `["u0"]`)
 	w.applyConfiguration("the running access of the requesters whom it removes")
 }
+
+func TestKnownIssueGroupCannotBeReplacedWhileAnEntitlementNamesIt(t *testing.T) {
+	w := newWorkspace(t)
+	w.runTofu(0, "apply -auto-approve")
+	testutil.ExpectFailure(t, "Cannot create grantd_group", func() error {
+		if output, err := w.newTofuCommand("apply -auto-approve -replace=grantd_group.payments").CombinedOutput(); err != nil {
+			return fmt.Errorf("%w: %s", err, regexp.MustCompile(`Error: .*`).Find(output))
+		}
+		return nil
+	})
+}

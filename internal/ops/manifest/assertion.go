@@ -61,11 +61,23 @@ func (p *parser) parseAssertion(node *yaml.Node) Assertion {
 	return assertion
 }
 
+// retagAsText keeps the dates and the numbers that JSON lacks, such as 01234, as they are written. It follows no alias.
+func retagAsText(node *yaml.Node) {
+	if tag := node.ShortTag(); node.Kind == yaml.ScalarNode && node.Style == 0 &&
+		(tag == "!!timestamp" || (tag == "!!int" || tag == "!!float") && !json.Valid([]byte(node.Value))) {
+		node.Tag = "!!str"
+	}
+	for _, child := range node.Content {
+		retagAsText(child)
+	}
+}
+
 func (p *parser) parseContext(node *yaml.Node) *structpb.Struct {
 	var fields map[string]any
 	if p.resolveNode(node) == nil {
 		return nil
 	}
+	retagAsText(node)
 	decodingError := node.Decode(&fields)
 	text, encodingError := json.Marshal(fields)
 	context := &structpb.Struct{}

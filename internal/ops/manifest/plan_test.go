@@ -22,3 +22,18 @@ func TestPlanUsesTheIntervalWhileTheFloorLags(t *testing.T) {
 		testutil.RequireEqual(t, "creations of a grant that ends at "+end, len(plan.Changes), expectedCount)
 	}
 }
+
+// Version 0.2.0 stored group names that the state machine of a trial refuses.
+func TestTrialOmitsGroupsThatNoItemNames(t *testing.T) {
+	state := newState()
+	state.addSpec(Group, &pb.Group{Name: "Sales "})
+	state.addSpec(Group, &pb.Group{Name: "named"})
+	file, err := parseContent("owner: x\ngrants: [{group: named, resource: b, actions: c, ttl: 1d}]")
+	testutil.RequireNoError(t, err)
+	plan, err := NewPlan(state, file.Items, Options{})
+	testutil.RequireNoError(t, err)
+	trial, err := NewTrialPlan(state, file.Items, Options{}, plan)
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, "items of the trial", len(trial.Changes), 2)
+	testutil.RequireEqual(t, "stub", trial.Changes[0].Key, "group named")
+}

@@ -1,6 +1,7 @@
 package manifest
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -81,4 +82,11 @@ func TestUnambiguousValueIsTakenAsWritten(t *testing.T) {
 			testutil.RequireEqual(t, c.field, file.Items[0].GetText(c.field), c.expected)
 		}
 	}
+}
+
+func TestContextKeepsDatesAndLeadingZerosAsText(t *testing.T) {
+	file, err := parseContent("owner: x\ntests:\n- {subject: a, action: b, resource: c, expect: deny, context: {a: [2027-03-01, 01234, 1.5]}}")
+	testutil.RequireNoError(t, err)
+	values := file.Assertions[0].Request.Context.AsMap()["a"]
+	testutil.RequireEqual(t, "values", fmt.Sprintf("%#v", values), `[]interface {}{"2027-03-01", "01234", 1.5}`)
 }
