@@ -235,6 +235,7 @@ func runOktaRequests(p *identityProvider) {
 	asAlice.expectExit(2, "suspended", "whoami")
 	p.expectPatch(http.StatusNoContent, group, `{"op": "replace", "path": "members", "value": [{"value": %q}, {"value": %q}]}`, alice, bob)
 	p.expectResponse(http.StatusOK, `"active":true`, http.MethodPut, "Users/"+alice, fmt.Sprintf(oktaUserFormat, "alice", true))
+	p.admin.requireOutput("person", "confirm", "user:alice", "--returning")
 	asAlice.requireOutput("whoami")
 	p.expectCheck("alice", "okta", pb.Reason_REVOKED)
 	p.expectPatch(http.StatusNoContent, group, `{"op": "replace", "path": "members", "value": []}`)
@@ -294,6 +295,7 @@ func runRefusedSCIMRequests(p *identityProvider) {
 	p.expectPatch(http.StatusConflict, frank, `{"op": "replace", "value": {"active": false, "userName": "erin"}}`)
 	asFrank.expectExit(2, "suspended", "whoami")
 	p.expectPatch(http.StatusOK, frank, `{"op": "replace", "value": {"active": true}}`)
+	p.admin.requireOutput("person", "confirm", "user:frank", "--returning")
 	asFrank.requireOutput("whoami")
 	for _, body := range []string{
 		"{", `{` + userSchema + `}`, fmt.Sprintf(oktaUserFormat, "a\nb", true), fmt.Sprintf(oktaUserFormat, "", true),

@@ -22,6 +22,10 @@ func TestActivationRestoresTheAssignedGroups(t *testing.T) {
 		for name, id := range map[string]string{"alice": f.aliceID, "bob": bobID, "carol": carolID} {
 			f.expectAccess(name, false)
 			f.patchResource("Users/"+id, activation)
+			if id == f.aliceID {
+				f.expectAccess(name, false)
+				f.confirmAlice("RETURNING")
+			}
 			f.expectAccess(name, id != carolID)
 		}
 	})
@@ -37,6 +41,7 @@ func TestActivationDoesNotUndoAnAdminsDecision(t *testing.T) {
 		f.patchResource(f.alice, deactivation)
 		f.runWrite("admin", "%s", write)
 		f.patchResource(f.alice, activation)
+		f.confirmAlice("RETURNING")
 		f.expectAccess("alice", false)
 	}
 }
@@ -145,8 +150,8 @@ func TestUserKeepsItsAuthorityWhenItsNameReturns(t *testing.T) {
 	f.grantAuthority()
 	f.patchResource(f.alice, deactivation+","+renameFormat, "deleted-alice")
 	f.patchResource(f.alice, activation+","+renameFormat, "alice")
-	f.expectAccess("alice", true)
 	f.confirmAlice("RETURNING")
+	f.expectAccess("alice", true)
 	for _, write := range privilegedWrites {
 		f.runWrite("user:alice", "%s", write)
 	}

@@ -79,6 +79,11 @@ func TestEarlierRequestDoesNotUndoAnOffboarding(t *testing.T) {
 		"addition": {addMember, offboardings["member removal"]},
 		"admin":    {replaceGroup, removeAsAdmin},
 	} {
+		repeatEarlier := func(f *fixture) {
+			if test.earlier(f); name == "user" {
+				f.confirmAlice("RETURNING")
+			}
+		}
 		t.Run(name+" during the first read", func(t *testing.T) {
 			f := newFixture(t)
 			f.interceptCall(0, func() error {
@@ -89,7 +94,7 @@ func TestEarlierRequestDoesNotUndoAnOffboarding(t *testing.T) {
 			test.earlier(f)
 			f.expectAccess("alice", false)
 			f.expectsConflict = false
-			test.earlier(f)
+			repeatEarlier(f)
 			f.expectAccess("alice", true)
 		})
 		t.Run(name, func(t *testing.T) {
@@ -104,7 +109,8 @@ func TestEarlierRequestDoesNotUndoAnOffboarding(t *testing.T) {
 					return
 				}
 				f.expectAccess("alice", false)
-				test.earlier(f)
+				f.expectAuthentication("alice", name != "user")
+				repeatEarlier(f)
 				f.expectAccess("alice", true)
 			}
 		})

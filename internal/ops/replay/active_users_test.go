@@ -135,6 +135,9 @@ func TestPushAfterALostRenameReusesTheLastSubjectOnlyForAnotherPerson(t *testing
 		runAdminWrites(lost, formatUserWrite("u", "u", true, 1))
 		recoverHistory(lost, own)
 		runAdminWrites(own, formatUserWrite("u", externalID, true, 3), `reinstate_subject {subject: "dana"}`)
+		if !isReuse {
+			runAdminWrites(own, `confirm_person {subject: "dana" identity: RETURNING}`)
+		}
 		testutil.RequireEqual(t, "dana is reused", isSubjectReused(own, "dana"), isReuse)
 		testutil.RequireEqual(t, "Dana is refused", own.Machine.GetSummary().Access.IsSuspendedInAnyCase("Dana"), false)
 	}

@@ -31,7 +31,7 @@ type Policy struct {
 	suspensionsByUserID shardedMap[string, []string]
 	// reusesByLowercase has the reuses that apply to every spelling.
 	reusesByLowercase shardedMap[string, Reuse]
-	hasAnyCaseReuses  bool
+	anyCaseReuseCount int
 	// scopes has an entry for each binding with scopes. Its slices are replaced, never modified.
 	scopes shardedMap[binding, []*pb.RoleScope]
 	// hasQualifiedSerials is true if revokedSerials has a result of QualifySerialNumber.

@@ -30,7 +30,7 @@ type Reuse struct {
 // GetReuse returns the last reuse of subject, or the zero value.
 func (p *Policy) GetReuse(subject string) Reuse {
 	reuse := p.reusesBySubject.getValue(subject)
-	if p.hasAnyCaseReuses {
+	if p.anyCaseReuseCount > 0 {
 		if other := p.reusesByLowercase.getValue(model.LowercaseASCII(subject)); other.Index > reuse.Index {
 			return other
 		}

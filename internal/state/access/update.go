@@ -88,12 +88,21 @@ func (p *Policy) ReinstateSubject(subject string) {
 	p.SetSuspensionIgnoresCase(subject, false)
 }
 
-// RecordReuse refuses the earlier certificates of subject.
+// RecordReuse refuses the earlier certificates of subject. A reuse without an index undoes that, and leaves what a load would.
 func (p *Policy) RecordReuse(subject string, reuse Reuse) {
+	lowercase, ignoresCase := strings.CutSuffix(subject, anyCaseSuffix)
+	if ignoresCase && p.reusesByLowercase.getValue(lowercase).Index != 0 {
+		p.reusesByLowercase.deleteKey(lowercase)
+		p.anyCaseReuseCount--
+	}
+	if reuse.Index == 0 {
+		p.reusesBySubject.deleteKey(subject)
+		return
+	}
 	p.reusesBySubject.setValue(subject, reuse)
-	if lowercase, ignoresCase := strings.CutSuffix(subject, anyCaseSuffix); ignoresCase {
+	if ignoresCase {
 		p.reusesByLowercase.setValue(lowercase, reuse)
-		p.hasAnyCaseReuses = true
+		p.anyCaseReuseCount++
 	}
 }
 

@@ -11,6 +11,9 @@ var (
 	ReinstatementsKeepOffboarding = newRule(Format6, "ReinstatementsKeepOffboarding")
 	// SuspensionsExcludeFromEveryone makes a grant to everyone answer REVOKED for a suspended subject.
 	SuspensionsExcludeFromEveryone = newRule(Format6, "SuspensionsExcludeFromEveryone")
+	// ReactivationsAwaitConfirmation makes the assigned groups of every reactivated user dormant, and refuses its earlier
+	// credentials, until ConfirmPerson. Without it, that needs a changed external ID.
+	ReactivationsAwaitConfirmation = newRule(Format6, "ReactivationsAwaitConfirmation")
 	// ImportBlocksCoverReusedNames keeps an unfinished import from giving access to any letter case of an offboarded
 	// subject, and to or through a group that reuses the name of a deleted one.
 	ImportBlocksCoverReusedNames = newRule(Format6, "ImportBlocksCoverReusedNames")

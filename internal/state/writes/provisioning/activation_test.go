@@ -2,6 +2,7 @@ package provisioning_test
 
 import (
 	"testing"
+	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/base/testutil"
@@ -110,4 +111,25 @@ func TestUnconfirmedUserDoesNotPreventTheOffboardingOfALinkedSubject(t *testing.
 	expectAuthentication(f, "user:ann", 0, true)
 	f.RunWrite("admin", `deprovision {kind: USER entry_id: "v"}`)
 	expectAuthentication(f, "user:ann", 0, false)
+}
+
+func TestReactivatedUserHasNoGroupAndNoEarlierCredentialUntilItIsConfirmed(t *testing.T) {
+	for identity, isSamePerson := range map[string]bool{"RETURNING": true, "NEW_HIRE": false} {
+		runInFormats5And6(t, func(f *statetest.Fixture, hasRule bool) {
+			f.ProvisionUser(1)
+			f.RunWrite("scim", statetest.Deactivation)
+			f.AdvanceTime(time.Hour)
+			f.RunWrite("scim", statetest.PutUserFormat, "u", "dana", 2)
+			expectRights := func(expected bool) {
+				f.Helper()
+				expectAuthentication(f, "dana", time.Hour, expected)
+				expectAuthentication(f, "dana", 0, true)
+				testutil.RequireEqual(f, "dana is assigned", len(f.OpenTables().GetAssignments("u").Groups) > 0, expected)
+			}
+			expectRights(!hasRule)
+			if f.RunWrite("admin", confirmationFormat, "dana", identity); hasRule {
+				expectRights(isSamePerson)
+			}
+		})
+	}
 }

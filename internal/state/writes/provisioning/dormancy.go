@@ -33,12 +33,12 @@ func makeRightsDormant(e *execution.Context, user *pb.DirectoryEntry, name dorma
 		removeRoles(e, subject)
 		addDormantAppointments(e, dormancy, subject)
 	}
-	if cause == changedNickname && len(assignments.GetGroups()) > 0 {
+	if cause.makesGroupsDormant(e) && len(assignments.GetGroups()) > 0 {
 		groups := entity.SortDistinct(append(rights.AssignedGroups, assignments.Groups...))
 		rights.AssignedGroups = groups[:min(len(groups), model.MaxDirectGroups)]
 		dormancy.Provisioner, dormancy.AssignmentsIndex = assignments.Provisioner, cmp.Or(dormancy.AssignmentsIndex, e.Summary.Index)
 	}
-	if cause.refusesEarlierCredentials() {
+	if cause.refusesEarlierCredentials(e) {
 		if !rights.RefusesEarlierCredentials {
 			rights.RefusesEarlierCredentials, dormancy.PreviousHistory = true, e.GetSubjectHistory(dormancy.NameKey)
 		}

@@ -197,8 +197,10 @@ func TestRemovedDormantRoleDoesNotReturn(t *testing.T) {
 	f.RunWrite("admin", `add_role {subject: "ann" role: "issuer" scopes: ["a", "b"] max_ttl {seconds: 60}}`)
 	f.RunWrite("admin", statetest.Deactivation)
 	putActiveUser(f, "u", "", "ann", 2)
-	f.ExpectRefusal("ann", apierror.PermissionDenied, `confirm_person {subject: "ann" identity: RETURNING}`)
-	roles, err := f.NewReader().ListRoles(statetest.NewCaller("ann"), &pb.ListRolesRequest{Subject: "ann"})
+	ann := statetest.NewCaller("ann")
+	ann.IssuedUnixNanos = int64(f.Now)
+	f.ExpectWriteBy(ann, f.ParseWrite(`confirm_person {subject: "ann" identity: RETURNING}`), apierror.PermissionDenied)
+	roles, err := f.NewReader().ListRoles(ann, &pb.ListRolesRequest{Subject: "ann"})
 	testutil.RequireNoError(t, err)
 	testutil.RequireEqual(t, "counts of active and dormant roles", [2]int{len(roles.Bindings), len(roles.DormantBindings)}, [2]int{0, 2})
 	for _, role := range []string{`role: "admin"`, `role: "issuer" scopes: "a"`} {

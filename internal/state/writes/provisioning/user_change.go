@@ -30,9 +30,14 @@ const (
 	earlierOffboarding
 )
 
-// refusesEarlierCredentials is true if the state has evidence of another holder, and not only the possibility.
-func (u uncertainty) refusesEarlierCredentials() bool {
-	return u == changedNickname || u == earlierOffboarding
+// refusesEarlierCredentials is false if nothing shows that the subject was offboarded.
+func (u uncertainty) refusesEarlierCredentials(e *execution.Context) bool {
+	return u.makesGroupsDormant(e) || u == earlierOffboarding
+}
+
+// makesGroupsDormant is true if the assignments of the entry may be those of an earlier holder.
+func (u uncertainty) makesGroupsDormant(e *execution.Context) bool {
+	return u == changedNickname || u == reactivatedEntry && e.HasRule(migration.ReactivationsAwaitConfirmation)
 }
 
 // userChange classifies the replacement of the entry previous, whose revision is 0 for a new user, by user.
