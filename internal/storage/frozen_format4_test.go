@@ -196,6 +196,9 @@ func verifyFrozenOffboardings(t *testing.T, disk *storage.Disk) {
 
 	runWrite := newFrozenWriter(t, disk, 4350)
 	runWrite("scim", frozenNamedUserFormat, "inactive", "shared", true, 2)
+	if disk.GetMachine().GetSummary().HasRule(migration.ReactivationsAwaitConfirmation) {
+		runWrite("admin", `confirm_person {subject: "inactive" identity: RETURNING}`)
+	}
 	removal := runWrite("scim", `remove_directory_member {group_id: "replaced" member_kind: USER member_id: "inactive"}`).Removal
 	testutil.RequireEqual(t, "restored membership count", removal.MembershipCount, 1)
 	expectFrozenChecks(t, disk, map[string]pb.Reason{"Erin": pb.Reason_ALLOWED})
