@@ -75,6 +75,7 @@ func TestEveryKindOfWriteIsReplayedOrHasAReason(t *testing.T) {
 		var entitlementID string
 		lost, own := newForkedHistories(t, migration.LatestFormat, func(f *statetest.Fixture) {
 			f.ProvisionUser(1).RunWrite("admin", `put_action_set {name: "viewer" actions: ["get", "list"]}`)
+			f.RunWrite("admin", `put_condition {name: "mfa" expression: "true"}`)
 			entitlementID = f.ApplyWrites("admin", f.NewEntitlement("docs", 0))[0].Entitlement.EntitlementId
 		})
 		lost.RunWrite("admin", "%s %s", kind.Name, strings.Replace(sample, "ENTITLEMENT", entitlementID, 1))

@@ -73,6 +73,7 @@ func (h *lostHistory) trackCondition(event *pb.AuditEvent) bool {
 }
 
 // conjoinConditions makes each lost put of a condition also require the present version, because that put can have widened it.
+// It drops the put of an absent condition, which never holds.
 func (r *replay) conjoinConditions(ctx context.Context) error {
 	if !hasFormat(r.status, migration.Format5) {
 		return nil
@@ -94,6 +95,9 @@ func (r *replay) conjoinConditions(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		if len(page.GetConditions()) == 0 {
+			r.lost.revocations[position] = nil
+		}
 		for _, present := range page.GetConditions() {
 			put.RequiredGroups = model.CanonicalizeActions(slices.Concat(present.RequiredGroups, put.RequiredGroups))
 			if put.Expression == "" || present.Expression == "" || put.Expression == present.Expression {
@@ -103,6 +107,7 @@ func (r *replay) conjoinConditions(ctx context.Context) error {
 			}
 		}
 	}
+	r.lost.revocations = slices.DeleteFunc(r.lost.revocations, func(write *pb.Write) bool { return write == nil })
 	return nil
 }
 

@@ -82,3 +82,16 @@ func TestReplayNeverWidensACondition(t *testing.T) {
 		requireCondition("context.chosen []")
 	}
 }
+
+func TestReplayDoesNotPutADeletedConditionAgain(t *testing.T) {
+	lost, own := newForkedHistories(t, migration.LatestFormat, func(f *statetest.Fixture) {
+		runAdminWrites(f, `put_condition {name: "vendor" expression: "true"}`,
+			`grant {subject: "alice" resource: "docs/**" actions: "read" condition: "vendor" ttl {seconds: 9000}}`,
+			`delete_condition {name: "vendor"}`)
+	})
+	lost.RunWrite("admin", `put_condition {name: "vendor" expression: "true"}`)
+	acceptDataLoss(own)
+	testutil.RequireNoError(t, replayHistory(lost, own))
+	own.AcceptGrantsAsRecovery()
+	own.ExpectCheck("alice", "docs/a", pb.Reason_CONDITION_FAILED)
+}
