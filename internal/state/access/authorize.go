@@ -118,6 +118,9 @@ func (p *Policy) AuthorizeForName(caller *wire.Caller, verb *Verb, name string) 
 		return nil
 	case len(permission.NamePrefixes) == 0:
 		return verb.NewRefusal(caller, verb.reportedRole)
+	case slices.ContainsFunc(permission.foreignPrefixes, func(foreign string) bool { return strings.HasPrefix(name, foreign) }):
+		return apierror.New(apierror.PermissionDenied, "the name %s has the prefix of another tenant, whose scopes %s lacks",
+			model.Quote(name), model.Quote(caller.GetSubject()))
 	default:
 		return apierror.New(apierror.PermissionDenied, "%s may %s only if its name starts with %s, and the name is %s",
 			model.Quote(caller.GetSubject()), verb.description, model.Quote(strings.Join(permission.NamePrefixes, " or ")), model.Quote(name))

@@ -16,6 +16,8 @@ type Permission struct {
 	// Patterns and NamePrefixes are empty if IsUnlimited.
 	Patterns     []model.Pattern
 	NamePrefixes []string
+	// foreignPrefixes start with one of NamePrefixes, but belong to other tenants.
+	foreignPrefixes []string
 }
 
 // ResolvePermission returns the answers of IsAuthorized and IsAuthorizedForName for all resources
@@ -29,12 +31,17 @@ func (p *Policy) ResolvePermission(caller *wire.Caller, verb *Verb) (permission 
 			permission.Patterns = append(permission.Patterns, model.NewPattern(scope.Resource))
 		}
 	}
+	var holder Permission
 	for _, role := range verb.namingRoles {
 		for _, scope := range p.walkScopes(caller, role) {
+			holder.Patterns = append(holder.Patterns, model.NewPattern(scope.Resource))
 			if scope.NamePrefix != "" && !slices.Contains(permission.NamePrefixes, scope.NamePrefix) {
 				permission.NamePrefixes = append(permission.NamePrefixes, scope.NamePrefix)
 			}
 		}
+	}
+	if holder.NamePrefixes = permission.NamePrefixes; p.TenantNames.SeparatesNestedPrefixes {
+		permission.foreignPrefixes = p.TenantNames.listForeignPrefixes(&holder)
 	}
 	return permission
 }
@@ -60,10 +67,11 @@ func (p *Permission) CoversName(name string) bool {
 	return p.IsUnlimited || p.FindNamePrefix(name) != ""
 }
 
-// FindNamePrefix returns the first of NamePrefixes with which name starts, or "".
+// FindNamePrefix returns the first of NamePrefixes with which name starts, unless a longer prefix gives name to another tenant, or "".
 func (p *Permission) FindNamePrefix(name string) string {
 	for _, prefix := range p.NamePrefixes {
-		if strings.HasPrefix(name, prefix) {
+		takesName := func(foreign string) bool { return len(foreign) > len(prefix) && strings.HasPrefix(name, foreign) }
+		if strings.HasPrefix(name, prefix) && !slices.ContainsFunc(p.foreignPrefixes, takesName) {
 			return prefix
 		}
 	}
@@ -85,7 +93,8 @@ func (p *Permission) CoversChange(change *pb.Change) bool {
 
 // IsEqual reports whether p and other have the same fields.
 func (p *Permission) IsEqual(other *Permission) bool {
-	return p.IsUnlimited == other.IsUnlimited && slices.Equal(p.Patterns, other.Patterns) && slices.Equal(p.NamePrefixes, other.NamePrefixes)
+	return p.IsUnlimited == other.IsUnlimited && slices.Equal(p.Patterns, other.Patterns) &&
+		slices.Equal(p.NamePrefixes, other.NamePrefixes) && slices.Equal(p.foreignPrefixes, other.foreignPrefixes)
 }
 
 var (

@@ -16,6 +16,8 @@ const NamePrefixEnds = ".-_:/"
 
 // TenantNames is the names of stored groups and action sets that start with the name prefix of a present binding.
 type TenantNames struct {
+	// SeparatesNestedPrefixes is true if migration.NamePrefixesDoNotOverlap holds.
+	SeparatesNestedPrefixes bool
 	// scopeCountsByPrefix counts, for each name prefix, the bindings that have it with each resource pattern.
 	scopeCountsByPrefix shardedMap[string, map[string]int]
 	// longerPrefixes lists the present name prefixes that start with a key. The values of both maps are replaced, never modified.
@@ -54,43 +56,41 @@ func (n *TenantNames) CanListName(permission *Permission, name string, belongsTo
 	return permission.CoversName(name) || !belongsToTenant && !n.Contains(name)
 }
 
-// CheckOverlap refuses to bind prefix with patterns if one tenant would then have the names of another, but not its resources.
-// field names the request's prefix.
-func (n *TenantNames) CheckOverlap(field, prefix string, patterns []string) *apierror.Error {
-	if prefix == "" {
+// CheckNewPrefix refuses to bind a new prefix with patterns if it starts with that of a tenant whose scopes do not cover them.
+// The new tenant would get groups and action sets of the other one, with their grants. field names the request's prefix.
+func (n *TenantNames) CheckNewPrefix(field, prefix string, patterns []string) *apierror.Error {
+	if prefix == "" || len(n.scopeCountsByPrefix.getValue(prefix)) > 0 {
 		return nil
 	}
 	for shorter := range walkPrefixes(prefix[:len(prefix)-1]) {
-		if outer := n.listPatterns(shorter); len(outer) > 0 {
-			if refusal := checkNesting(field, shorter, outer, prefix, patterns); refusal != nil {
-				return refusal
+		var outer Permission
+		for pattern := range n.scopeCountsByPrefix.getValue(shorter) {
+			outer.Patterns = append(outer.Patterns, model.NewPattern(pattern))
+		}
+		position := slices.IndexFunc(patterns, func(pattern string) bool { return !outer.Covers(model.NewPattern(pattern)) })
+		if len(outer.Patterns) > 0 && position >= 0 {
+			return apierror.NewForField(apierror.FailedPrecondition, field,
+				"the prefix %s would take groups and action sets from the prefix %s, none of whose scopes covers %s; "+
+					"give the two tenants prefixes of which neither starts with the other",
+				model.Quote(prefix), model.Quote(shorter), model.Quote(patterns[position]))
+		}
+	}
+	return nil
+}
+
+// listForeignPrefixes returns the prefixes that start with one of holder's, and that have a scope which holder does not cover.
+func (n *TenantNames) listForeignPrefixes(holder *Permission) (foreign []string) {
+	for _, prefix := range holder.NamePrefixes {
+		for _, longer := range n.longerPrefixes.getValue(prefix) {
+			for pattern := range n.scopeCountsByPrefix.getValue(longer) {
+				if !slices.Contains(holder.NamePrefixes, longer) && !holder.Covers(model.NewPattern(pattern)) {
+					foreign = append(foreign, longer)
+					break
+				}
 			}
 		}
 	}
-	outer := append(n.listPatterns(prefix), patterns...)
-	for _, longer := range n.longerPrefixes.getValue(prefix) {
-		if refusal := checkNesting(field, prefix, outer, longer, n.listPatterns(longer)); refusal != nil {
-			return refusal
-		}
-	}
-	return nil
-}
-
-func (n *TenantNames) listPatterns(prefix string) []string {
-	return slices.Sorted(maps.Keys(n.scopeCountsByPrefix.getValue(prefix)))
-}
-
-func checkNesting(field, shorter string, outerPatterns []string, longer string, innerPatterns []string) *apierror.Error {
-	for _, inner := range innerPatterns {
-		pattern := model.NewPattern(inner)
-		if !slices.ContainsFunc(outerPatterns, func(outer string) bool { return model.NewPattern(outer).Covers(pattern) }) {
-			return apierror.NewForField(apierror.FailedPrecondition, field,
-				"the prefix %s would cover the groups and action sets of the prefix %s, but none of its scopes covers %s; "+
-					"give the two tenants prefixes of which neither starts with the other",
-				model.Quote(shorter), model.Quote(longer), model.Quote(inner))
-		}
-	}
-	return nil
+	return foreign
 }
 
 // replaceScopes counts the scopes of one binding as next in place of previous.

@@ -1,5 +1,5 @@
 package migration
 
-// NamePrefixesDoNotOverlap refuses a role whose name prefix starts with another tenant's, or the reverse,
-// unless the scopes of the shorter prefix cover those of the longer one.
+// NamePrefixesDoNotOverlap keeps a caller's name prefix from covering the names of a longer prefix whose scopes the caller lacks.
+// It also refuses a new prefix that would take names from a tenant whose scopes do not cover the new one's.
 var NamePrefixesDoNotOverlap = newRule(Format6, "NamePrefixesDoNotOverlap")

@@ -10,6 +10,7 @@ import (
 
 func (l loader) loadAccess(format migration.Format) *access.Policy {
 	policy := access.NewPolicy()
+	policy.TenantNames.SeparatesNestedPrefixes = format.HasRule(migration.NamePrefixesDoNotOverlap)
 	for _, prefix := range []byte{keyspace.PrefixRole, keyspace.PrefixGroupRole} {
 		l.scanPrefix([]byte{prefix}, func(key, value []byte) bool {
 			principal, name := parseRoleKey(key)

@@ -27,4 +27,7 @@ func (w ClusterWriter) RaiseClusterFormat(format uint32) {
 	}
 	t.Summary.clusterFormat = max(t.Summary.clusterFormat, format)
 	w.bindRecoverySubject()
+	if t.HasRule(migration.NamePrefixesDoNotOverlap) && !t.Summary.Access.TenantNames.SeparatesNestedPrefixes {
+		t.Policy.getMutableAccess().TenantNames.SeparatesNestedPrefixes = true
+	}
 }

@@ -39,6 +39,15 @@ func (w PolicyWriter) CountTenantName(caller *wire.Caller, verb *access.Verb, na
 	return nil
 }
 
+// HasCreatedNames reports whether an issuer has ever created a stored group or an action set through prefix.
+func (w PolicyWriter) HasCreatedNames(prefix string) bool {
+	counts := &wire.StoredNameCounts{}
+	if prefix != "" {
+		w.transaction.getValue(newProvisioningKey(infixNameCounts, prefix), counts)
+	}
+	return counts.GroupCount+counts.ActionSetCount > 0
+}
+
 // authorizeReference refuses a write whose field names the group of a tenant to which caller has no relation, whether or not it exists.
 // A grant, a condition or an entitlement with that group would let the caller's own auditors and checkers find its members.
 func (t GroupTable) authorizeReference(caller *wire.Caller, field string, group *pb.Group, name string) *apierror.Error {

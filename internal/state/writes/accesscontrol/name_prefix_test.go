@@ -4,46 +4,62 @@ import (
 	"testing"
 
 	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/state"
 	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/statetest"
 )
 
-const tenantRoleFormat = `add_role {subject: %q role: "auditor" scopes: %q name_prefix: %q}`
+const (
+	tenantRoleFormat = `add_role {subject: %q role: "issuer" scopes: %q name_prefix: %q max_ttl {seconds: 3600}}`
+	joinFormat       = `add_member {group: %q subject: "outer" ttl {seconds: 60}}`
+)
 
 func TestTenantGetsNoNamesOfAnother(t *testing.T) {
-	type tenant struct{ scope, prefix string }
 	for _, test := range []struct {
-		first, second tenant
-		isOverlap     bool
+		outerScope, outerPrefix, innerScope, innerPrefix string
+		isNested                                         bool
 	}{
-		{tenant{"acme/**", "acme-"}, tenant{"acme-eu/**", "acme-eu-"}, true},
-		{tenant{"acme/**", "acme."}, tenant{"eu/**", "acme.eu.west/"}, true},
-		{tenant{"acme/us/**", "acme."}, tenant{"acme/**", "acme.eu."}, true},
-		{tenant{"acme/**", "acme."}, tenant{"acme/eu/**", "acme.eu."}, false},
-		{tenant{"acme/**", "acme."}, tenant{"acme-eu/**", "acme-eu."}, false},
-		{tenant{"acme/**", "acme."}, tenant{"billing/**", "acme."}, false},
-		{tenant{"a/**", "customer.a."}, tenant{"b/**", "customer.b."}, false},
+		{"acme/**", "acme-", "acme-eu/**", "acme-eu-", false},
+		{"acme/**", "acme.", "eu/**", "acme.eu.west/", false},
+		{"acme/us/**", "acme.", "acme/**", "acme.eu.", false},
+		{"acme/**", "acme.", "acme/eu/**", "acme.eu.", true},
 	} {
-		for _, format := range []migration.Format{migration.Format5, migration.Format6} {
-			for _, pair := range [][2]tenant{{test.first, test.second}, {test.second, test.first}} {
-				f, expected := statetest.NewFixtureOfFormat(t, format), statetest.Succeeded
-				if test.isOverlap && format == migration.Format6 {
-					expected = apierror.FailedPrecondition
-				}
-				f.RunWrite("admin", tenantRoleFormat, "alice", pair[0].scope, pair[0].prefix)
-				f.ExpectWrite("admin", f.ParseWrite(tenantRoleFormat, "bob", pair[1].scope, pair[1].prefix), expected)
-				f.RunWrite("admin", `remove_role {subject: "alice" role: "auditor"}`)
-				f.RunWrite("admin", tenantRoleFormat, "bob", pair[1].scope, pair[1].prefix)
-			}
+		expectedJoin, expectedRole := apierror.PermissionDenied, apierror.FailedPrecondition
+		if test.isNested {
+			expectedJoin, expectedRole = statetest.Succeeded, statetest.Succeeded
 		}
+		group := test.innerPrefix + "admins"
+		upgraded := statetest.NewFixtureOfFormat(t, migration.Format5)
+		upgraded.RunWrite("admin", tenantRoleFormat, "outer", test.outerScope, test.outerPrefix)
+		upgraded.RunWrite("admin", tenantRoleFormat, "inner", test.innerScope, test.innerPrefix)
+		upgraded.RunWrite("inner", `create_group {group: %q}`, group)
+		upgraded.RunWrite("outer", joinFormat, group)
+		upgraded.RaiseFormat(migration.Format6)
+		upgraded.ExpectWrite("outer", upgraded.ParseWrite(joinFormat, group), expectedJoin)
+		upgraded.ReopenMachine(state.Options{})
+		upgraded.ExpectWrite("outer", upgraded.ParseWrite(joinFormat, group), expectedJoin)
+		upgraded.RunWrite("outer", `create_group {group: %q}`, test.outerPrefix+"staff")
+		// A tenant that has its own groups can have its role replaced.
+		upgraded.RunWrite("admin", `remove_role {subject: "inner" role: "issuer"}`)
+		upgraded.RunWrite("admin", tenantRoleFormat, "inner", test.innerScope, test.innerPrefix)
+
+		fresh := statetest.NewFixture(t)
+		fresh.RunWrite("admin", tenantRoleFormat, "outer", test.outerScope, test.outerPrefix)
+		fresh.ExpectWrite("admin", fresh.ParseWrite(tenantRoleFormat, "inner", test.innerScope, test.innerPrefix), expectedRole)
 	}
 }
 
-func TestNestedTenantStaysWithinTheScopesOfItsParent(t *testing.T) {
+func TestNamesOfANestedTenantFollowTheCallersOwnScopes(t *testing.T) {
 	f := statetest.NewFixture(t)
-	f.RunWrite("admin", tenantRoleFormat, "parent", "acme/**", "acme.")
-	f.RunWrite("admin", tenantRoleFormat, "child", "acme/eu/**", "acme.eu.")
-	// The scopes of all bindings with one prefix are those of the tenant.
-	f.RunWrite("admin", tenantRoleFormat, "parent-api", "acme/api/**", "acme.")
-	f.ExpectWrite("admin", f.ParseWrite(tenantRoleFormat, "child", "billing/**", "acme.eu."), apierror.FailedPrecondition)
+	f.RunWrite("admin", `add_role {subject: "gateway" role: "checker" scopes: "**" name_prefix: "acme."}`)
+	for _, scope := range []string{"db/acme/eu/**", "web/acme/eu/**"} {
+		f.RunWrite("admin", tenantRoleFormat, "inner", scope, "acme.eu.")
+	}
+	f.RunWrite("inner", `create_group {group: "acme.eu.admins"}`)
+	f.RunWrite("admin", tenantRoleFormat, "outer", "db/acme/**", "acme.")
+	f.ExpectRefusal("outer", apierror.PermissionDenied, joinFormat, "acme.eu.admins")
+	f.RunWrite("admin", tenantRoleFormat, "outer", "web/acme/**", "acme.")
+	f.RunWrite("outer", joinFormat, "acme.eu.admins")
+	f.RunWrite("admin", `remove_role {subject: "outer" role: "issuer" scopes: "db/acme/**"}`)
+	f.ExpectRefusal("outer", apierror.PermissionDenied, joinFormat, "acme.eu.admins")
 }

@@ -57,8 +57,8 @@ func (o addRoleOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
 	role, _ := access.ParseRole(o.Role)
 	principal := getRolePrincipal(o.RoleRequest)
 	scopes, refusal := addScopes(e.Summary.Access.GetScopes(principal, role), o.RoleRequest)
-	if refusal == nil && e.HasRule(migration.NamePrefixesDoNotOverlap) {
-		refusal = e.Summary.Access.TenantNames.CheckOverlap(namePrefixField, o.NamePrefix, o.Scopes)
+	if refusal == nil && e.HasRule(migration.NamePrefixesDoNotOverlap) && !e.Policy.HasCreatedNames(o.NamePrefix) {
+		refusal = e.Summary.Access.TenantNames.CheckNewPrefix(namePrefixField, o.NamePrefix, o.Scopes)
 	}
 	if refusal = cmp.Or(refusal, e.Spellings.CheckRoleSpelling(o.Subject)); refusal == nil {
 		e.Policy.AddRole(principal, role, scopes...)
