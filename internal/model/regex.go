@@ -3,6 +3,7 @@ package model
 import (
 	"regexp"
 	"strconv"
+	"strings"
 	"unicode/utf8"
 
 	"polaris.example/grantd/internal/model/apierror"
@@ -21,17 +22,7 @@ var (
 func ValidateCaseFolding(field string, patterns ...string) *apierror.Error {
 	var characterCount uint64
 	for _, pattern := range patterns {
-		if !ignoreCaseFlagPattern.MatchString(pattern) {
-			continue
-		}
-		for _, match := range wideRangeEndPattern.FindAllStringSubmatch(pattern, -1) {
-			end, err := strconv.ParseUint(match[1], 16, 32)
-			if err != nil {
-				character, _ := utf8.DecodeRuneInString(match[2])
-				end = uint64(character)
-			}
-			characterCount += end
-		}
+		characterCount += countFoldedCharacters(pattern)
 	}
 	if characterCount > maxFoldedCharacterCount {
 		return apierror.NewForField(apierror.LimitExceeded, field,
@@ -39,4 +30,42 @@ func ValidateCaseFolding(field string, patterns ...string) *apierror.Error {
 			characterCount, maxFoldedCharacterCount)
 	}
 	return nil
+}
+
+func countFoldedCharacters(pattern string) (characterCount uint64) {
+	if !ignoreCaseFlagPattern.MatchString(pattern) {
+		return 0
+	}
+	for _, match := range wideRangeEndPattern.FindAllStringSubmatch(pattern, -1) {
+		end, err := strconv.ParseUint(match[1], 16, 32)
+		if err != nil {
+			character, _ := utf8.DecodeRuneInString(match[2])
+			end = uint64(character)
+		}
+		characterCount += end
+	}
+	return characterCount
+}
+
+// MaxTicketInstructionCount bounds the size of the compiled ticket pattern of an entitlement.
+const MaxTicketInstructionCount = 256
+
+// MatchTicket reports whether justification contains a match of pattern.
+func MatchTicket(pattern, justification string) bool {
+	// The optional prefix changes no result. It keeps package regexp from building its one-pass matcher,
+	// which copies a Unicode class for each repetition, and takes milliseconds for a pattern such as ^\pL{8,100}$.
+	hasMatch, _ := regexp.MatchString("(?:x?)"+pattern, justification)
+	return hasMatch
+}
+
+// EstimateTicketSteps bounds the work of MatchTicket in steps of about 100 ns, without parsing pattern. It is 0 for an empty pattern.
+func EstimateTicketSteps(pattern, justification string) int {
+	const stepsPerUnicodeClass, stepsPerInstruction, instructionBytesPerStep = 2000, 5, 8
+	instructionCount := len(pattern)
+	if strings.Contains(pattern, "{") {
+		instructionCount = MaxTicketInstructionCount
+	}
+	classCount := strings.Count(pattern, `\p`) + strings.Count(pattern, `\P`)
+	return classCount*stepsPerUnicodeClass + int(countFoldedCharacters(pattern)) +
+		instructionCount*stepsPerInstruction + instructionCount*len(justification)/instructionBytesPerStep
 }

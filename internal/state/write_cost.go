@@ -25,7 +25,7 @@ func (m *Machine) EstimateSteps(key CostKey, write *pb.Write) int {
 		return 0
 	}
 	estimator := index.Estimator{Index: m.index, Horizon: m.GetSummary().GetHorizon(), MaxStepCount: maxTriedStepCount}
-	var searchStepCount, expandedSetCount int
+	var searchStepCount, expandedSetCount, ticketStepCount int
 	switch request := write.GetOperation().(type) {
 	case *pb.Write_AtomicWrite:
 		for _, step := range writekind.ListAtomicWrites(request.AtomicWrite) {
@@ -53,6 +53,7 @@ func (m *Machine) EstimateSteps(key CostKey, write *pb.Write) int {
 		if request.RequestAccess.GetEarlierRequestId() == "" {
 			source, _ := m.GetSummary().FindEntitlement(request.RequestAccess.GetEntitlement())
 			expandedSetCount = len(source.GetActionSets())
+			ticketStepCount = model.EstimateTicketSteps(source.GetTicketPattern(), request.RequestAccess.GetJustification())
 		}
 	case *pb.Write_ApproveRequest, *pb.Write_DenyRequest, *pb.Write_CancelRequest:
 		// Only the store says which groups may review a request.
@@ -61,7 +62,7 @@ func (m *Machine) EstimateSteps(key CostKey, write *pb.Write) int {
 	if searchStepCount > maxTriedStepCount {
 		searchStepCount = abandonedStepCount
 	}
-	return searchStepCount + expandedSetCount*validation.MaxSetActionCount*metering.StepsPerAction
+	return searchStepCount + ticketStepCount + expandedSetCount*validation.MaxSetActionCount*metering.StepsPerAction
 }
 
 // CostKey identifies writes that tend to take equal work.

@@ -3,7 +3,6 @@ package elevation
 import (
 	"cmp"
 	"fmt"
-	"regexp"
 	"regexp/syntax"
 	"slices"
 	"strings"
@@ -19,10 +18,10 @@ import (
 
 const (
 	signInAgeField, ticketPatternField = "entitlement.max_sign_in_age", "entitlement.ticket_pattern"
-	// These bound the work of matching a ticket pattern in Apply.
-	maxTicketPatternBytes, maxTicketInstructionCount = 256, 256
-	delegatesField                                   = "entitlement.delegates"
-	maxDelegateCount                                 = 32
+	// maxTicketPatternBytes bounds the work of parsing a ticket pattern in Apply.
+	maxTicketPatternBytes = 256
+	delegatesField        = "entitlement.delegates"
+	maxDelegateCount      = 32
 	// maxSignInLead is how far the identity provider's clock may be ahead of the cluster's.
 	maxSignInLead = time.Minute
 )
@@ -70,11 +69,11 @@ func validateTicketPattern(pattern string) *apierror.Error {
 	if err != nil {
 		return apierror.NewInvalid(ticketPatternField, "%v", err)
 	}
-	if program, err := syntax.Compile(parsed.Simplify()); err != nil || len(program.Inst) > maxTicketInstructionCount {
+	if program, err := syntax.Compile(parsed.Simplify()); err != nil || len(program.Inst) > model.MaxTicketInstructionCount {
 		return apierror.NewForField(apierror.LimitExceeded, ticketPatternField,
-			"%s compiles to more than %d instructions; lower its repetition counts", model.Quote(pattern), maxTicketInstructionCount)
+			"%s compiles to more than %d instructions; lower its repetition counts", model.Quote(pattern), model.MaxTicketInstructionCount)
 	}
-	if isMatch, _ := regexp.MatchString(pattern, ""); isMatch && pattern != "" {
+	if model.MatchTicket(pattern, "") && pattern != "" {
 		return apierror.NewInvalid(ticketPatternField, "%s matches empty text, so it would require no ticket", model.Quote(pattern))
 	}
 	return nil
@@ -104,8 +103,8 @@ func (o updateEntitlementOperation) FindFormat5Feature() string {
 // checkRequirements refuses a request without the ticket or the recent sign-in that source requires.
 func checkRequirements(e *execution.Context, q entity.Request, source entity.Entitlement) *apierror.Error {
 	if source.TicketPattern != "" {
-		e.Meter.CountSteps(len(q.Justification))
-		if hasTicket, _ := regexp.MatchString(source.TicketPattern, q.Justification); !hasTicket {
+		e.Meter.CountSteps(model.EstimateTicketSteps(source.TicketPattern, q.Justification))
+		if !model.MatchTicket(source.TicketPattern, q.Justification) {
 			return apierror.NewForField(apierror.FailedPrecondition, "justification",
 				"must name a ticket that matches %q, which entitlement %q requires", source.TicketPattern, source.Name)
 		}

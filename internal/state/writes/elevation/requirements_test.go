@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
@@ -60,5 +61,22 @@ func TestTicketPatternWithWideFoldedRangesIsRefused(t *testing.T) {
 		write := f.ParseWrite(`create_entitlement {entitlement {
 			name: "db" resource: "db" actions: "read" requesters {subjects: "alice"} ticket_pattern: %q}}`, pattern)
 		statetest.RequireReason(t, state.ValidateWrite(write), expected)
+	}
+}
+
+func TestCostlyTicketPatternIsChargedToItsRequester(t *testing.T) {
+	f := statetest.NewFixture(t)
+	estimateSteps := func(name, pattern string) int {
+		f.RunWrite("admin", `create_entitlement {entitlement {
+			name: %q resource: "db" actions: "read" requesters {subjects: "alice"} ticket_pattern: %q}}`, name, pattern)
+		write := f.ParseWrite(`request_access {entitlement: %q actions: "read" justification: "none"}`, name)
+		f.ExpectWrite("alice", write, apierror.FailedPrecondition)
+		return f.Machine.EstimateSteps(state.NewCostKey("alice", []*pb.Write{write}, 0), write)
+	}
+	if cheap, costly := estimateSteps("cheap", "INC-[0-9]+"), estimateSteps("costly", `^[\pL\pN ]{8,100}$`); costly < 20*max(cheap, 1) {
+		t.Errorf("the leader expects %d steps for the costly pattern and %d for the cheap one", costly, cheap)
+	}
+	for justification, expected := range map[string]bool{"abcdefgh": true, "x": false, "!abcdefgh": false} {
+		testutil.RequireEqual(t, "the match of "+justification, model.MatchTicket(`^[\pL\pN ]{8,100}$`, justification), expected)
 	}
 }
