@@ -84,6 +84,21 @@ func (f *fixture) requireDenyRulesReachObjects(s *apiServer) {
 			[]string{"delete --raw /api/v1/namespaces/shop/secrets", "delete namespace shop --wait=false"},
 			[]string{"get secrets --namespace shop"},
 		},
+		{
+			shop + "/pods/web", "*",
+			[]string{proxyCommand + "pods/web/status", "run other --image web --namespace shop"},
+			[]string{proxyCommand + "pods/web/log", "create configmap other --namespace shop"},
+		},
+		{
+			shop + "/pods/web/**", "delete",
+			[]string{"create --filename kubeconfig --raw /api/v1/namespaces/shop/pods/web/eviction"}, []string{proxyCommand + "pods/web/status"},
+		},
+		{shop + "/events/**", "get", []string{"get events.events.k8s.io --namespace shop"}, []string{"get events --namespace default"}},
+		{
+			shop + "/widgets.example.com/**", "delete",
+			[]string{"delete --raw /apis/apiextensions.k8s.io/v1/customresourcedefinitions/widgets.example.com"},
+			[]string{"delete --raw /apis/apiextensions.k8s.io/v1/customresourcedefinitions/gadgets.example.com"},
+		},
 		{shop + "/**", "*", []string{"get pods --all-namespaces"}, []string{"get nodes,clusterroles", "get pods --namespace default"}},
 		{
 			shop + "/*/web/**", "proxy",

@@ -29,27 +29,68 @@ var clusterScopedResources = map[string][]string{
 	"storage.k8s.io":               {"csidrivers", "csinodes", "storageclasses", "volumeattachments", "volumeattributesclasses"},
 }
 
-// objectVerbs has, for each verb of a collection, the verbs whose effect it has on the objects.
-var objectVerbs = map[string][]string{"list": {"get"}, "watch": {"get", "list"}, "deletecollection": {"delete"}}
+// impliedVerbs has, for each verb, the other verbs whose effect it has on an object. The response to a change contains the object.
+var impliedVerbs = map[string][]string{
+	"list": {"get"}, "watch": {"get", "list"}, "deletecollection": {"delete"}, "update": {"get"}, "patch": {"get"},
+}
 
-// mapReach returns the objects that a request reads or deletes beside its own resource, and the actions that would do so directly.
+// separateSubresources neither show nor change their object.
+var separateSubresources = []string{"attach", "exec", "log", "portforward", "proxy", "token"}
+
+// mapReach returns the objects that a request reads or changes beside its own resource, and the actions that would do so directly.
 func mapReach(root string, attributes *resourceAttributes) (reach model.Reach) {
-	switch verbs := objectVerbs[attributes.Verb]; {
+	object := *attributes
+	object.Subresource = ""
+	verbs := impliedVerbs[attributes.Verb]
+	switch verb := attributes.Verb; {
 	case getProxiedName(attributes) != attributes.Name:
 		reach.Resources = []string{mapResource(root, attributes), mapResource(root, withName(attributes, getProxiedName(attributes)))}
+		return reach
+	case slices.Contains(separateSubresources, attributes.Subresource):
+		return reach
+	case attributes.Subresource == "eviction":
+		verbs, reach.Resources = []string{"delete"}, []string{mapResource(root, &object)}
 	case attributes.Subresource != "":
-	case len(verbs) > 0:
-		for _, verb := range verbs {
-			direct := *attributes
-			direct.Verb = verb
-			reach.Actions = append(reach.Actions, mapAction(&direct))
-		}
+		verbs, reach.Resources = append([]string{verb}, verbs...), []string{mapResource(root, &object)}
+	case verb == "list" || verb == "watch" || verb == "deletecollection":
 		reach.Resources = listObjectPatterns(root, attributes)
-	case attributes.Verb == "delete" && attributes.Group == "" && attributes.Resource == "namespaces" && attributes.Name != "":
-		reach.Actions = []string{mapAction(&resourceAttributes{Verb: "delete", Resource: "secrets"})}
-		reach.Resources = []string{mapping.JoinResource(root, "namespaces", attributes.Name) + model.SubtreeSuffix}
+	case verb == "create" && attributes.Name == "":
+		// The name is in the request's body, which a review lacks.
+		reach.Resources = []string{mapResource(root, attributes) + "/" + model.AnySegment}
+	case verb == "delete" && attributes.Name != "":
+		reach.Resources = listContainedPatterns(root, attributes)
+		if attributes.Resource == "namespaces" {
+			reach.Actions = []string{mapAction(&resourceAttributes{Verb: verb, Resource: "secrets"})}
+		}
+	}
+	for _, object.Verb = range verbs {
+		reach.Actions = append(reach.Actions, mapAction(&object))
 	}
 	return reach
+}
+
+// listContainedPatterns returns the patterns of the objects that Kubernetes deletes with a namespace or a custom resource's definition.
+func listContainedPatterns(root string, attributes *resourceAttributes) []string {
+	switch name := mapping.EscapeSegment(attributes.Name); {
+	case attributes.Group == "" && attributes.Resource == "namespaces":
+		return []string{root + "/namespaces/" + name + model.SubtreeSuffix}
+	case attributes.Group == "apiextensions.k8s.io" && attributes.Resource == "customresourcedefinitions":
+		resource, group, _ := strings.Cut(attributes.Name, ".")
+		return listObjectPatterns(root, &resourceAttributes{Resource: resource, Group: group})
+	default:
+		return nil
+	}
+}
+
+// mapEventsAlias returns the patterns of a request for events in the other of the two API groups that serve the same objects.
+func mapEventsAlias(root string, attributes *resourceAttributes) []string {
+	otherGroup, hasAlias := map[string]string{"": "events.k8s.io", "events.k8s.io": ""}[attributes.Group]
+	if !hasAlias || attributes.Resource != "events" {
+		return nil
+	}
+	alias := *attributes
+	alias.Group = otherGroup
+	return append(mapReach(root, &alias).Resources, mapResource(root, &alias))
 }
 
 // listObjectPatterns returns the patterns of the objects of a collection, or of those with the selected name.

@@ -170,8 +170,9 @@ func mapReview(cluster string, spec reviewSpec) (model.Query, *apierror.Error) {
 		return model.Query{}, apierror.NewInvalid("spec", "requires exactly one of resourceAttributes and nonResourceAttributes")
 	case spec.Resource != nil:
 		query := model.Query{Subject: spec.User, Action: mapAction(spec.Resource), Resource: mapResource(root, spec.Resource)}
-		failure := model.ValidateQuery(query)
-		if reach := mapReach(root, spec.Resource); failure == nil && len(reach.Resources) > 0 {
+		failure, reach := model.ValidateQuery(query), mapReach(root, spec.Resource)
+		reach.Resources = append(reach.Resources, mapEventsAlias(root, spec.Resource)...)
+		if failure == nil && len(reach.Actions)+len(reach.Resources) > 0 {
 			query.Context, failure = query.Context.WithReach(reach)
 		}
 		return query, failure
