@@ -38,9 +38,8 @@ var arithmeticOperators = map[string]func(left, right ref.Val) ref.Val{
 	operators.Add:      newOperator(traits.Adder.Add),
 	operators.Subtract: newOperator(traits.Subtractor.Subtract),
 	operators.Multiply: newOperator(traits.Multiplier.Multiply),
-	operators.Modulo: func(left, right ref.Val) ref.Val {
-		return newOperator(traits.Modder.Modulo)(convertWholeNumber(left, types.IntType), right)
-	},
+	operators.Divide:   newOperator(traits.Divider.Divide),
+	operators.Modulo:   newOperator(computeRemainder),
 }
 
 func declareCoercions() (options []cel.EnvOption) {
@@ -76,9 +75,9 @@ func insertCoercions(parsed *ast.AST) {
 }
 
 // newOperator returns compute for operands of which one may be a double and the other an integer.
+// The result is then a double, so that no value of the context makes a later division truncate.
 func newOperator[Trait any](compute func(Trait, ref.Val) ref.Val) func(left, right ref.Val) ref.Val {
 	return func(left, right ref.Val) ref.Val {
-		left, right = convertWholeNumber(left, right.Type()), convertWholeNumber(right, left.Type())
 		if isInteger(left.Type()) && right.Type() == types.DoubleType {
 			left = left.ConvertToType(types.DoubleType)
 		} else if isInteger(right.Type()) && left.Type() == types.DoubleType {
@@ -91,15 +90,28 @@ func newOperator[Trait any](compute func(Trait, ref.Val) ref.Val) func(left, rig
 	}
 }
 
+// computeRemainder also accepts two doubles that are whole numbers.
+func computeRemainder(left, right ref.Val) ref.Val {
+	dividend, hasOperator := convertWholeNumber(left).(traits.Modder)
+	if !hasOperator {
+		return types.MaybeNoSuchOverloadErr(left)
+	}
+	remainder := dividend.Modulo(convertWholeNumber(right))
+	if types.IsError(remainder) {
+		return remainder
+	}
+	return remainder.ConvertToType(left.Type())
+}
+
 func isInteger(valueType ref.Type) bool {
 	return valueType == types.IntType || valueType == types.UintType
 }
 
-// convertWholeNumber returns value as the type target if that is an integer type, and value is a double that equals an integer.
-func convertWholeNumber(value ref.Val, target ref.Type) ref.Val {
+// convertWholeNumber returns a double as an int if it is exactly one, and any other value unchanged.
+func convertWholeNumber(value ref.Val) ref.Val {
 	number, isDouble := value.(types.Double)
-	if isDouble && isInteger(target) && math.Trunc(float64(number)) == float64(number) && math.Abs(float64(number)) <= model.MaxContextNumber {
-		return number.ConvertToType(target)
+	if isDouble && math.Trunc(float64(number)) == float64(number) && math.Abs(float64(number)) <= model.MaxContextNumber {
+		return types.Int(number)
 	}
 	return value
 }
@@ -119,7 +131,7 @@ func coerceTime(value ref.Val) ref.Val {
 	if text, isString := value.(types.String); isString {
 		return types.String(strings.ToUpper(string(text)))
 	}
-	return convertWholeNumber(value, types.IntType)
+	return convertWholeNumber(value)
 }
 
 // unmapAddress converts the form in which a dual-stack socket reports an IPv4 client, such as ::ffff:10.0.0.1.

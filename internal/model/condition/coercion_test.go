@@ -19,10 +19,11 @@ func TestJSONValuesHaveTheirPlainMeaning(t *testing.T) {
 		{`context.a + 1 <= 10`, `3`, false, true},
 		{`context.a + 1 <= 10`, `9.5`, false, false},
 		{`1 - context.a < -1.25 && int(context.a * 2) == 5`, `2.5`, false, true},
-		{`(context.a + 1) / 2 == 2 && context.a * context.a + 1u == 17u`, `4`, false, true},
+		{`int(context.a + 1) / 2 == 2 && context.a * context.a + 1u == 17u`, `4`, false, true},
 		{`context.a % 100 < 50 && context.a % context.a == 0`, `107`, false, true},
 		{`context.a % 100 < 50`, `7.5`, false, false},
-		{`context.a * 9007199254740991 > 0`, `9007199254740991`, false, false},
+		{`context.a * 9007199254740991 % 2 == 0`, `9007199254740991`, false, false},
+		{`double(context.a * 119) / 100.0 > 1000`, `841`, false, true},
 		{`context.a / 2.0 == 1.5 && context.a + 0.5 == 3.5`, `3`, true, true},
 		{`context.a + "b" == "ab" && [1, 2].exists_one(x, x == 1)`, `"a"`, true, true},
 		{`context.a + 1 > 0`, `"1"`, false, false},
@@ -51,12 +52,16 @@ func TestJSONValuesHaveTheirPlainMeaning(t *testing.T) {
 
 func TestCallsThatCannotSucceedAreRefused(t *testing.T) {
 	for expression, expected := range map[string]string{
-		`now.isBefore("2099-07-01")`:                          "2027-07-01T00:00:00Z",
-		`now.isWithin(duration("1h"), true)`:                  "Unix seconds",
-		`context.a / 2 == 1`:                                  "int(context.a)",
-		`100 / context["a"] == 1`:                             "int(context.a)",
-		`timestamp(context.a).getHours("Europe/Berlim") > 9`:  "Europe/Berlim",
-		`timestamp(context.a).getDayOfWeek("Local") in [1,2]`: "Local",
+		`now.isBefore("2099-07-01")`:                                  "2027-07-01T00:00:00Z",
+		`now.isWithin(duration("1h"), true)`:                          "Unix seconds",
+		`context.a / 2 == 1`:                                          "int(context.a)",
+		`context.a * 119 / 100 <= 1000`:                               "int(context.a)",
+		`(context.a + context.b) / 2 <= 10`:                           "int(context.a)",
+		`-context.a / 2 == 1 || (context.b ? context.a : 2) / 2 == 1`: "int(context.a)",
+		`context.sizes.all(size, size / 1024 <= 10)`:                  "int(context.a)",
+		`100 / context["a"] == 1`:                                     "int(context.a)",
+		`timestamp(context.a).getHours("Europe/Berlim") > 9`:          "Europe/Berlim",
+		`timestamp(context.a).getDayOfWeek("Local") in [1,2]`:         "Local",
 	} {
 		if failure := Validate("expression", expression); failure == nil || !strings.Contains(failure.Message, expected) {
 			t.Errorf("the refusal of %s is %v, expected %q", expression, failure, expected)
@@ -69,4 +74,15 @@ func TestConditionsEmbedTheTimeZones(t *testing.T) {
 	sources, err := build.ImportDir(".", 0)
 	testutil.RequireNoError(t, err)
 	testutil.RequireEqual(t, "the package imports time/tzdata", slices.Contains(sources.Imports, "time/tzdata"), true)
+}
+
+// Version 0.5.0 accepted these divisions, and no check satisfied them.
+func TestStoredDivisionOfAContextsNumberDoesNotTruncate(t *testing.T) {
+	for expression, value := range map[string]string{
+		`context.a * 119 / 100 > 1000`: `841`, `context.a * 119 / 100 <= 1000`: `10.5`, `(context.a + 0) / 1024 > 1`: `2047`,
+		`context.a % 10 / 2 > 3`: `7`, `context.a.all(size, size / 1024 <= 10)`: `[1024]`,
+	} {
+		result := getCoercingProgram(expression).Evaluate(parseContext(t, `{"a": `+value+`}`), testInterval)
+		testutil.RequireEqual(t, "the result of "+expression, result.Reason, pb.Reason_ALLOWED)
+	}
 }

@@ -22,7 +22,7 @@ func findMistake(checked *ast.AST) error {
 		literal := arguments[len(arguments)-1].AsLiteral()
 		switch {
 		case name == operators.Divide && isIntegerDivisionOfContext(checked, arguments):
-			return errors.New("it divides a number of the context and an integer; write int(context.a) / 2 to truncate, or context.a / 2.0")
+			return errors.New("it divides a number of the context and an integer; write int(context.a) / 2 to truncate, or double(context.a) / 2.0")
 		case literal == nil:
 		case name == isAfterFunction || name == isBeforeFunction || name == isWithinFunction:
 			if _, isTime := convertToTime(coerceTime(literal)); !isTime {
@@ -37,11 +37,15 @@ func findMistake(checked *ast.AST) error {
 	return nil
 }
 
+// isIntegerDivisionOfContext reports whether the author of a division may expect either a truncated or an exact quotient.
 func isIntegerDivisionOfContext(checked *ast.AST, operands []ast.Expr) bool {
-	left, right := checked.GetType(operands[0].ID()), checked.GetType(operands[1].ID())
-	isFromContext := func(operand ast.Expr) bool {
-		return operand.Kind() == ast.SelectKind || operand.AsCall().FunctionName() == operators.Index
+	hasIntegerType := func(operand ast.Expr) bool { return isInteger(checked.GetType(operand.ID())) }
+	var isFromContext func(ast.Expr) bool
+	isFromContext = func(operand ast.Expr) bool {
+		name := operand.AsCall().FunctionName()
+		isArithmetic := arithmeticOperators[name] != nil || name == operators.Negate || name == operators.Conditional
+		return checked.GetType(operand.ID()) == types.DynType ||
+			isArithmetic && hasIntegerType(operand) && slices.ContainsFunc(operand.AsCall().Args(), isFromContext)
 	}
-	return left == types.DynType && isFromContext(operands[0]) && isInteger(right) ||
-		right == types.DynType && isFromContext(operands[1]) && isInteger(left)
+	return slices.ContainsFunc(operands, isFromContext) && slices.ContainsFunc(operands, hasIntegerType)
 }
