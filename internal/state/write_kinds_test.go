@@ -186,6 +186,23 @@ func TestAdditionOfAMovedMemberIsReportedButNotRefusedAfterItsRemoval(t *testing
 	testutil.RequireEqual(t, "constraint count", len(writekind.ListOrderConstraints([]*pb.Write{newAddition("alice"), removal})), 0)
 }
 
+func TestEveryMoveOfARequesterDependsOnTheOrder(t *testing.T) {
+	f := statetest.NewFixture(t)
+	for _, removal := range []string{
+		`remove_member {group: "old" subject: "alice"}`, `remove_member {group: "old" member_group: "side"}`, `delete_group {group: "old"}`,
+		`remove_directory_member {group_id: "old" member_id: "alice"}`, `deprovision {kind: GROUP entry_id: "old"}`,
+	} {
+		finished := writekind.OrderSet{}
+		finished.AddWrite(f.ParseWrite("%s", removal))
+		for _, addition := range []string{
+			`add_member {group: "new" subject: "alice"}`, `add_member {group: "new" member_group: "side"}`,
+			`add_directory_member {group_id: "new" member_id: "alice"}`, `update_entitlement {entitlement {name: "db"}}`,
+		} {
+			testutil.RequireEqual(t, addition+" depends on "+removal, finished.DependsOnOrder(f.ParseWrite("%s", addition)), true)
+		}
+	}
+}
+
 func TestAtomicWriteIsClassifiedLikeItsStep(t *testing.T) {
 	s := newSampleState(t)
 	samples, key := s.listSamples("alice"), state.CostKey{Subject: "admin"}

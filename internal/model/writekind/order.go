@@ -181,12 +181,20 @@ func appendIndirectChanges(changes []change, write *pb.Write) []change {
 // listChangesWithMoves adds the changes by which a member moves between groups. Requested access survives a move only if the
 // addition runs first. A late addition restores nothing and undoes nothing, so the cluster accepts it, and only an OrderSet reports it.
 func listChangesWithMoves(write *pb.Write) []change {
+	// A write that changes the paths of subjects that it does not name is ordered against every write of the opposite effect.
+	indirectAdditions, indirectRemovals := target{kind: "indirect addition of a path"}, target{kind: "indirect removal of a path"}
 	changes := listChanges(write)
 	for step := range WalkSteps(write) {
-		if added := step.GetAddMember(); added != nil {
-			changes = append(changes, change{target{"groups of", added.Subject + added.MemberGroup}, addition})
-		} else if removed := step.GetRemoveMember(); removed != nil {
-			changes = append(changes, change{target{"groups of", removed.Subject + removed.MemberGroup}, removal})
+		switch added, removed := step.GetAddMember(), step.GetRemoveMember(); {
+		case added.GetSubject() != "":
+			changes = append(changes, change{target{"groups of", added.Subject}, addition}, change{indirectRemovals, addition})
+		case removed.GetSubject() != "":
+			changes = append(changes, change{target{"groups of", removed.Subject}, removal}, change{indirectAdditions, removal})
+		case added != nil, step.GetAddDirectoryMember() != nil, step.GetUpdateEntitlement() != nil:
+			changes = append(changes, change{indirectRemovals, addition}, change{indirectAdditions, addition})
+		case removed != nil, step.GetRemoveDirectoryMember() != nil, step.GetDeleteGroup() != nil,
+			step.GetDeprovision().GetKind() == pb.DirectoryEntry_GROUP:
+			changes = append(changes, change{indirectRemovals, removal}, change{indirectAdditions, removal})
 		}
 	}
 	return changes
