@@ -14,8 +14,8 @@ const maxFoldedCharacterCount = 1 << 16
 
 var (
 	ignoreCaseFlagPattern = regexp.MustCompile(`\(\?[msU]*i`)
-	// wideRangeEndPattern matches the end of a character range, if that is beyond ASCII.
-	wideRangeEndPattern = regexp.MustCompile(`-(?:\\x\{([[:xdigit:]]+)\}|([^[:ascii:]]))`)
+	// wideRangePattern matches a character range that ends beyond ASCII, with its start if that is a literal beyond ASCII.
+	wideRangePattern = regexp.MustCompile(`([^[:ascii:]]?)-(?:\\x\{([[:xdigit:]]+)\}|([^[:ascii:]]))`)
 )
 
 // ValidateCaseFolding refuses regular expressions whose case-insensitive ranges would take long to parse, without parsing them.
@@ -36,11 +36,14 @@ func countFoldedCharacters(pattern string) (characterCount uint64) {
 	if !ignoreCaseFlagPattern.MatchString(pattern) {
 		return 0
 	}
-	for _, match := range wideRangeEndPattern.FindAllStringSubmatch(pattern, -1) {
-		end, err := strconv.ParseUint(match[1], 16, 32)
+	for _, match := range wideRangePattern.FindAllStringSubmatch(pattern, -1) {
+		end, err := strconv.ParseUint(match[2], 16, 32)
 		if err != nil {
-			character, _ := utf8.DecodeRuneInString(match[2])
+			character, _ := utf8.DecodeRuneInString(match[3])
 			end = uint64(character)
+		}
+		if start, size := utf8.DecodeRuneInString(match[1]); size > 0 {
+			end -= min(end, uint64(start))
 		}
 		characterCount += end
 	}

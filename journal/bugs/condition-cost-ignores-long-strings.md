@@ -5,5 +5,5 @@
 - **Cause:** the estimate gave strings 128 bytes, and charged a regular expression by the length of its text. The step meter used that estimate.
 - **Fix:** the limit and the step meter use [`estimateWork`](condition-evaluation-is-unbounded.md), which counts the context's bytes and the compiled instructions.
   The elements of a list count once for the whole macro, so a short pattern for each of 128 labels is still accepted.
-- **Cost:** `condition put` refuses a regular expression of over about 240 instructions, unless it matches only a prefix. More checks with large contexts leave the event loop.
+- **Cost:** `condition put` refuses a regular expression of over about 19 instructions that tests the same text within a macro. More checks with large contexts leave the event loop.
 - **Test:** `TestCostFollowsTheBytesOfTheContext`, `TestWorkBeyondCELsEstimateIsRefused`, `TestUsualExpressionsAreWithinTheLimits`.

@@ -30,7 +30,7 @@ const (
 	// MaxCost bounds CEL's estimate of an expression's work on the largest context. A unit takes some tens of nanoseconds.
 	MaxCost = 50_000
 	// MaxStepCount bounds the work of a new expression on the largest context, including what CEL's estimate omits.
-	MaxStepCount = 1_000_000
+	MaxStepCount = 10_000_000
 	// maxEvaluationStepCount, which is about a second, bounds the expressions that version 0.5.0 accepted without MaxStepCount.
 	maxEvaluationStepCount = 50_000_000
 	// maxRegexInstructionCount bounds the work of a regular expression for each byte of its input.

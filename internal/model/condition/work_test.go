@@ -56,9 +56,8 @@ func TestCompilationIsBoundedForGrowingTypes(t *testing.T) {
 func TestWorkBeyondCELsEstimateIsRefused(t *testing.T) {
 	for _, expression := range []string{
 		sharedLists, secretScan,
-		`context.text.matches("[A-Za-z0-9+/]{40,200}=")`,
+		`context.labels.all(label, context.text.matches("[a-z]{20,60}="))`,
 		`[context.text]` + strings.Repeat(".map(x,dyn(x+x))", 30) + ".size()>0",
-		`context.a.all(x, context.b == context.c && context.b == context.d && context.c == context.d && context.e == context.f)`,
 		`context.a.matches("(?i)` + strings.Repeat(`[B-\U0001e942]`, 2) + `")`,
 		`context.a.matches(r"(?si:[B-\x{1e942}])")`,
 	} {
@@ -75,6 +74,9 @@ func TestUsualExpressionsAreWithinTheLimits(t *testing.T) {
 		`context.a.exists(x, x in context.b) && context.c.all(x, x in context.d)`,
 		`context.items.filter(x, x.kind == "disk").map(x, x.owner).all(owner, owner == context.user || owner.startsWith(context.team + "/"))`,
 		`[cidr("10.0.0.0/8"), cidr("192.168.0.0/16")].exists(network, network.containsIP(context.ip)) && context.risks == []`,
+		`context.mail.matches("^[a-z0-9._-]{1,64}@[a-z0-9-]{1,63}(\\.[a-z0-9-]{1,63})+$")`,
+		`context.roles.exists(role, role == "admin" && context.ticket.matches("INC-[0-9]+"))`,
+		`context.kind.matches("(?i)^(prod|障害-対応|変更-申請|緊急-作業)$")`,
 		`context.times.all(x, timestamp(x).getHours("UTC") < 18)`,
 	} {
 		testutil.RequireEqual(t, "the refusal of "+expression, Validate("expression", expression), nil)
@@ -125,7 +127,7 @@ func drawList(random *rand.Rand, depth int) string {
 
 // An evaluation allocates for each iteration, element and byte that it creates, so its allocations measure its work.
 func TestRandomExpressionsStayWithinTheirEstimates(t *testing.T) {
-	const bytesPerStep, decodingBytes = 256, 256 << 10
+	const bytesPerStep, decodingBytes, maxTestedStepCount = 256, 256 << 10, 1_000_000
 	random, checkContext, evaluatedCount := rand.New(rand.NewPCG(1, 2)), newLabelContext(t, 128, 3300), 0
 	environment, err := getEnvironment()
 	testutil.RequireNoError(t, err)
@@ -133,7 +135,7 @@ func TestRandomExpressionsStayWithinTheirEstimates(t *testing.T) {
 		expression := fmt.Sprintf("[dyn(context.text)].all(x, [%s].all(y, y == y && size(y) %% 2 == 0))", drawList(random, 1+random.IntN(4)))
 		program := compileProgram(Source{Expression: expression, CoercesValues: true})
 		stepCount, err := program.getStepCount(checkContext)
-		if err != nil || stepCount > MaxStepCount {
+		if err != nil || stepCount > maxTestedStepCount {
 			continue
 		}
 		evaluatedCount++
