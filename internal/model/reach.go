@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+	"unicode"
+	"unicode/utf8"
 
 	"google.golang.org/protobuf/types/known/structpb"
 
@@ -112,15 +114,49 @@ func coversSpelling(pattern, path Pattern, exactCount int) bool {
 		case segment == "" || pathSegment == "":
 			return segment == pathSegment
 		case isWildcard || segment == pathSegment:
-		case position < exactCount || normalizeSegment(segment) != normalizeSegment(pathSegment):
+		case position < exactCount || !isSameSegment(segment, pathSegment):
 			return false
 		}
 	}
 }
 
-// normalizeSegment returns one text for the spellings of a URL's segment that common servers treat alike. Servlet containers
-// drop what follows ";". Windows drops trailing dots and spaces. Windows, macOS, Express and ASP.NET ignore the letter case.
-func normalizeSegment(segment string) string {
+// NormalizeSpelling returns one text for all the spellings of a path or pattern that common servers treat alike. It keeps the segment count.
+func NormalizeSpelling(text string) string {
+	segments := strings.Split(text, "/")
+	for position, segment := range segments {
+		segments[position] = strings.Map(foldCase, trimSegment(segment))
+	}
+	return strings.Join(segments, "/")
+}
+
+// isSameSegment reports whether NormalizeSpelling gives one text for a and b. It reads only up to their first difference.
+func isSameSegment(a, b string) bool {
+	a, b = trimSegment(a), trimSegment(b)
+	for _, character := range a {
+		other, size := utf8.DecodeRuneInString(b)
+		if size == 0 || foldCase(character) != foldCase(other) {
+			return false
+		}
+		b = b[size:]
+	}
+	return b == ""
+}
+
+// trimSegment drops what follows ";", as servlet containers do, and trailing dots and spaces, as Windows does. It never returns "".
+func trimSegment(segment string) string {
 	name, _, _ := strings.Cut(segment, ";")
-	return strings.ToLower(strings.ToUpper(strings.TrimRight(name, ". ")))
+	return cmp.Or(strings.TrimRight(name, ". "), ".")
+}
+
+// foldCase ignores the letter case, as Windows, macOS, Express and ASP.NET do.
+func foldCase(character rune) rune { return unicode.ToLower(unicode.ToUpper(character)) }
+
+// NewLookupContext is NewContext for a lookup, which has no single request whose Reach it could apply.
+func NewLookupContext(fields *structpb.Struct) (Context, *apierror.Error) {
+	lookupContext, failure := NewContext(fields)
+	if _, hasReach := lookupContext.GetReach(); hasReach {
+		return Context{}, apierror.NewInvalid(contextField, "the keys %s, %s and %s apply only to checks; expected none in a lookup",
+			urlRootKey, reachedActionsKey, reachedResourcesKey)
+	}
+	return lookupContext, failure
 }

@@ -7,6 +7,6 @@
   `Explain`, sessions, watches and local answers use the same comparison.
 - **Options that lost:** a second check of the lowercase path misses a rule with a capital letter. Refusing every such path refuses valid requests.
   A new field of `CheckRequest` would make replicas of version 0.5.0 refuse every request of an upgraded agent, because they decode strictly.
-- **Cost:** while any rule exists, such a check scans all rules. A replica of version 0.5.0 ignores the key. An agent whose scope is narrower than the proxy's prefix forwards these checks.
+- **Cost:** the index has a second table of the rules. Lookups refuse the key. A replica of version 0.5.0 ignores the key. An agent whose scope is narrower than the proxy's prefix forwards these checks.
   The key takes about 25 of the context's 4,096 bytes, plus the prefix.
 - **Test:** `TestRuleDeniesEveryRequestThatReachesIt`, `TestReachStaysWithinTheScopes`, `TestRuleOnAnotherSpellingEndsTheSessionOfAURL`, and `TestNoSpellingOfARequestEvadesADenyRule` with nginx, Caddy and Traefik.

@@ -41,7 +41,7 @@ type key uint64
 var (
 	keySeed          = maphash.MakeSeed()
 	anyRevocationKey = newRecordKey(model.ID{})
-	// reachKey stands for the sessions that a deny rule on another resource than their own can end.
+	// reachKey stands for the sessions that reach further resources, so that any deny rule may end them.
 	reachKey = newHolderKey("")
 )
 
@@ -53,6 +53,9 @@ func newHolderKey(holder string) key { return key(maphash.String(keySeed, holder
 func newScopeKey(subject, prefix string) key {
 	return key(maphash.Comparable(keySeed, [2]string{subject, prefix}))
 }
+
+// spellingSubject is no subject's name. With it, a scope key stands for the sessions of URLs, by their normalized spelling.
+const spellingSubject = "\x00spelling"
 
 // listPrefixes returns the empty prefix, and then each longer one of a path or pattern that has no wildcard segment.
 func listPrefixes(resource string) []string {
@@ -78,8 +81,12 @@ func listKeys(snapshot *index.Snapshot, query model.Query, records []model.ID) (
 	if keys = slices.Compact(keys); len(keys) > maxSourceKeyCount {
 		keys = []key{anyRevocationKey}
 	}
-	if _, hasReach := query.Context.GetReach(); hasReach {
+	if reach, _ := query.Context.GetReach(); len(reach.Resources) > 0 {
 		keys = append(keys, reachKey)
+	} else if reach.URLRoot != "" {
+		for _, prefix := range listPrefixes(model.NormalizeSpelling(query.Resource))[1:] {
+			keys = append(keys, newScopeKey(spellingSubject, prefix))
+		}
 	}
 	for _, prefix := range listPrefixes(query.Resource) {
 		keys = append(keys, newScopeKey("", prefix), newScopeKey(query.Subject, prefix))
@@ -135,6 +142,7 @@ func (c changeSet) addChange(snapshot *index.Snapshot, change feed.Change) {
 	default:
 		if decoded.GetAddDenyRule() != nil || decoded.GetEndDenyRule() != nil {
 			c[reachKey] = mayShorten
+			c.addScope(spellingSubject, model.NormalizeSpelling(change.Resource.Text), mayShorten)
 		}
 		c.addScope("", change.Resource.Text, mayShorten)
 	}

@@ -19,8 +19,11 @@ type denyRuleHeader struct {
 	shapes sortedList[template]
 	// baseIndex is at or after the end of each version that is not stored, and the deletion of each condition that is not.
 	baseIndex atomic.Uint64
-	buckets   [denyRuleBucketCount]sortedList[denyRuleEntry]
+	// buckets has each version by its pattern, and spellingBuckets by the result of model.NormalizeSpelling for that pattern.
+	buckets, spellingBuckets denyRuleTable
 }
+
+type denyRuleTable [denyRuleBucketCount]sortedList[denyRuleEntry]
 
 // denyRuleEntry is an element of a bucket, which is sorted by version.
 type denyRuleEntry struct {
@@ -32,8 +35,8 @@ func compareWithVersion(version reference) comparison[denyRuleEntry] {
 	return func(other *denyRuleEntry) int { return cmp.Compare(other.version, version) }
 }
 
-func (h *denyRuleHeader) getBucket(patternHash uint64) *sortedList[denyRuleEntry] {
-	return &h.buckets[patternHash%denyRuleBucketCount]
+func (t *denyRuleTable) getBucket(patternHash uint64) *sortedList[denyRuleEntry] {
+	return &t[patternHash%denyRuleBucketCount]
 }
 
 // storedDenyRule is one version of a deny rule, which exists at the log indexes in [createdIndex, endedIndex).
@@ -78,8 +81,9 @@ func (w *DenyRuleWriter) AddDenyRule(rule model.DenyRule) {
 	}
 	stored.actions.acquireNames(x, "", rule.Actions, earlierActions)
 	stored.exceptGroups.acquireNames(x, model.GetGroupKey(""), rule.ExceptGroups, nil)
-	shape, patternHash := w.hashRulePattern(stored)
-	x.denyRules.getBucket(patternHash).putElement(&x.arena, compareWithVersion(ref), denyRuleEntry{patternHash, ref})
+	shape, patternHash, spellingHash := w.hashRulePattern(stored)
+	x.denyRules.buckets.getBucket(patternHash).putElement(&x.arena, compareWithVersion(ref), denyRuleEntry{patternHash, ref})
+	x.denyRules.spellingBuckets.getBucket(spellingHash).putElement(&x.arena, compareWithVersion(ref), denyRuleEntry{spellingHash, ref})
 	countTemplate(&x.arena, &x.denyRules.shapes, shape, 0, 1)
 	w.currentVersions[rule.Name] = ref
 	// One version can retire a block for each of its actions, which is more than one call frees.
@@ -88,12 +92,16 @@ func (w *DenyRuleWriter) AddDenyRule(rule model.DenyRule) {
 	}
 }
 
-func (w *DenyRuleWriter) hashRulePattern(rule *storedDenyRule) (model.Shape, uint64) {
+func (w *DenyRuleWriter) hashRulePattern(rule *storedDenyRule) (shape model.Shape, patternHash, spellingHash uint64) {
 	pattern := rule.getPattern(&w.index.arena)
 	root, _ := pattern.SplitRoot()
-	var split splitPath
-	split.setText(root)
-	return pattern.GetShape(), w.index.hasher.newPatternKey(&split, pattern.GetShape()).hash
+	shape = pattern.GetShape()
+	hashRoot := func(text string) uint64 {
+		var split splitPath
+		split.setText(text)
+		return w.index.hasher.newPatternKey(&split, shape).hash
+	}
+	return shape, hashRoot(root), hashRoot(model.NormalizeSpelling(root))
 }
 
 // EndDenyRule ends the rule named rule.Name at rule.ChangedIndex. If no rule has that
@@ -122,8 +130,9 @@ func (w *DenyRuleWriter) discardDenyRules(budget int) {
 			return
 		}
 		storeMaximum(&x.denyRules.baseIndex, stored.endedIndex.Load())
-		shape, patternHash := w.hashRulePattern(stored)
-		x.denyRules.getBucket(patternHash).deleteElement(&x.arena, compareWithVersion(ref))
+		shape, patternHash, spellingHash := w.hashRulePattern(stored)
+		x.denyRules.buckets.getBucket(patternHash).deleteElement(&x.arena, compareWithVersion(ref))
+		x.denyRules.spellingBuckets.getBucket(spellingHash).deleteElement(&x.arena, compareWithVersion(ref))
 		countTemplate(&x.arena, &x.denyRules.shapes, shape, 0, -1)
 		x.releaseName(stored.name)
 		x.releaseName(stored.resource)

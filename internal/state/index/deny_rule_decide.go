@@ -67,22 +67,24 @@ func narrowDecision(decision, limit *model.Decision) {
 
 // walkMatchingRules visits each stored version that covers an action and a path that the probe's request reaches.
 func (r policyReader) walkMatchingRules(p *probe, visit func(*storedDenyRule)) {
-	reach, hasReach := p.Context.GetReach()
+	reach, _ := p.Context.GetReach()
 	visitIfDenied := func(rule *storedDenyRule) {
-		if rule.hasAllActions || reach.HasAction(&p.Query, func(action string) bool { return rule.actions.containsText(r.arena, action) }) {
+		hasAction := func(action string) bool { return rule.actions.containsText(r.arena, action) }
+		r.meter.countSteps(len(reach.Actions) + len(reach.Resources))
+		if reach.Intersects(&p.Query, rule.getPattern(r.arena)) && (rule.hasAllActions || reach.HasAction(&p.Query, hasAction)) {
 			visit(rule)
 		}
 	}
-	if !hasReach {
-		r.walkCoveringRules(p, visitIfDenied)
-		return
+	switch rules := &r.index.denyRules; {
+	case len(reach.Resources) > 0:
+		r.walkAllRules(visitIfDenied)
+	case reach.URLRoot != "":
+		var normalized splitPath
+		normalized.setText(model.NormalizeSpelling(p.Resource))
+		r.walkCandidateRules(&rules.spellingBuckets, &normalized, visitIfDenied)
+	default:
+		r.walkCandidateRules(&rules.buckets, p.getPath(), visitIfDenied)
 	}
-	r.walkAllRules(func(rule *storedDenyRule) {
-		r.meter.countSteps(len(reach.Actions) + len(reach.Resources))
-		if reach.Intersects(&p.Query, rule.getPattern(r.arena)) {
-			visitIfDenied(rule)
-		}
-	})
 }
 
 func (r policyReader) walkAllRules(visit func(*storedDenyRule)) {
@@ -99,21 +101,18 @@ func (r policyReader) walkAllRules(visit func(*storedDenyRule)) {
 	}
 }
 
-// walkCoveringRules visits each stored version whose pattern covers the probe's path.
-func (r policyReader) walkCoveringRules(p *probe, visit func(*storedDenyRule)) {
-	rules, path := &r.index.denyRules, p.getPath()
-	rules.shapes.walkElements(r.arena, func(held *template) bool {
+// walkCandidateRules visits each stored version that table has under the hash of a pattern that covers path.
+func (r policyReader) walkCandidateRules(table *denyRuleTable, path *splitPath, visit func(*storedDenyRule)) {
+	r.index.denyRules.shapes.walkElements(r.arena, func(held *template) bool {
 		if !held.shape.FitsPath(path.segmentCount) {
 			return true
 		}
 		r.meter.countStep()
 		patternHash := r.newPatternKey(path, held.shape).hash
-		return rules.getBucket(patternHash).walkElements(r.arena, func(entry *denyRuleEntry) bool {
+		return table.getBucket(patternHash).walkElements(r.arena, func(entry *denyRuleEntry) bool {
 			if entry.patternHash == patternHash {
 				r.meter.countStep()
-				if rule := r.arena.getDenyRule(entry.version); rule.getPattern(r.arena).Covers(model.Pattern{Text: p.Resource}) {
-					visit(rule)
-				}
+				visit(r.arena.getDenyRule(entry.version))
 			}
 			return true
 		})

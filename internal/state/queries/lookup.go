@@ -241,7 +241,7 @@ func (r *Reader) ListActions(
 func listActions(
 	r *Reader, caller *wire.Caller, request *pb.ListActionsRequest, interval model.Interval,
 ) (*pb.ListActionsResponse, error) {
-	checkContext, contextFailure := model.NewContext(request.GetContext())
+	checkContext, contextFailure := model.NewLookupContext(request.GetContext())
 	query := model.Query{Subject: request.GetSubject(), Resource: request.GetResource(), Context: checkContext}
 	pageSize, refusal := resolvePageSize(request.GetPageSize())
 	if refusal = cmp.Or(

@@ -83,7 +83,7 @@ func openLookupPage(
 	r *Reader, interval model.Interval, request lookupRequest, question pastaccess.Question, fields ...string,
 ) (*lookupPage, *apierror.Error) {
 	resultCount, sizeFailure := resolvePageSize(request.GetPageSize())
-	checkContext, contextFailure := model.NewContext(request.GetContext())
+	checkContext, contextFailure := model.NewLookupContext(request.GetContext())
 	if checkContext != (model.Context{}) {
 		fields = append(fields, string(checkContext.GetEncoding()))
 	}

@@ -9,6 +9,7 @@ import (
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/state/feed"
+	"polaris.example/grantd/internal/state/index"
 	"polaris.example/grantd/internal/state/statetest"
 )
 
@@ -31,6 +32,7 @@ func TestRuleDeniesEveryRequestThatReachesIt(t *testing.T) {
 		{"list", "wiki/HR/*/Été", "wiki/hr/a/éTÉ", url, true},
 		{"*", "wiki/a/b.txt", "wiki/a ./B.txt. ;v=1", url, true},
 		{"list", "**", "wiki", url, true},
+		{"list", "*/İ/.../**", "wiki/i/;x/a", url, true},
 		{"list", "wiki/payroll/**", "wiki/PayRoll/a", model.Reach{}, false},
 		{"list", "wiki/payroll/**", "wiki/payrolls/a", url, false},
 		{"list", "wiki/payroll", "wiki/Payroll/a", url, false},
@@ -83,5 +85,29 @@ func TestReachStaysWithinTheScopes(t *testing.T) {
 			_, err := f.NewReader().ExplainCheck(statetest.NewCaller(subject), request, f.GetInterval())
 			statetest.RequireReason(t, apierror.From(err), expected)
 		}
+	}
+}
+
+func TestCheckOfAURLReadsOnlyTheRulesOfItsSpellings(t *testing.T) {
+	f := statetest.NewFixture(t)
+	f.RunWrite("admin", `grant {subject: "alice" resource: "**" actions: "*" ttl {seconds: 600}}`)
+	putRules(f, 500, []string{"list"}, nil, nil)
+	_, query := newReachingRequest(t, "docs/Other", model.Reach{URLRoot: "docs"})
+	decisions, budget := make([]model.Decision, 1), &index.Budget{}
+	f.Machine.GetIndex().DecideWithinBudget([]model.Query{query}, f.Machine.GetSummary().GetHorizon(), f.GetInterval(), decisions, budget)
+	if decisions[0].Reason != pb.Reason_ALLOWED || budget.StepCount > 50 {
+		t.Errorf("the check answered %s after %d steps, expected ALLOWED within 50", decisions[0].Reason, budget.StepCount)
+	}
+}
+
+func TestLookupRefusesAReach(t *testing.T) {
+	f, admin := statetest.NewFixture(t), statetest.NewCaller("admin")
+	check, _ := newReachingRequest(t, "wiki/a", model.Reach{URLRoot: "wiki"})
+	_, actionsError := f.NewReader().ListActions(admin,
+		&pb.ListActionsRequest{Subject: "alice", Resource: "wiki/a", Context: check.Context}, f.GetInterval())
+	_, subjectsError := f.NewReader().ListSubjects(admin,
+		&pb.ListSubjectsRequest{Action: "list", Resource: "wiki/a", Context: check.Context}, f.GetInterval())
+	for _, err := range []error{actionsError, subjectsError} {
+		statetest.RequireReason(t, apierror.From(err), apierror.InvalidArgument, "only to checks")
 	}
 }
