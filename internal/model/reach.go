@@ -120,7 +120,7 @@ func coversSpelling(pattern, path Pattern, exactCount int) bool {
 	}
 }
 
-// NormalizeSpelling returns one text for all the spellings of a path or pattern that common servers treat alike. It keeps the segment count.
+// NormalizeSpelling returns one text, with the same segment count, for the spellings of a path or pattern that servers treat alike.
 func NormalizeSpelling(text string) string {
 	segments := strings.Split(text, "/")
 	for position, segment := range segments {

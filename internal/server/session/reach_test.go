@@ -34,7 +34,9 @@ func TestRuleOnAnotherSpellingEndsTheSessionOfAURL(t *testing.T) {
 func TestUnrelatedRuleEvaluatesNoSessionOfAURL(t *testing.T) {
 	checkContext, _ := model.Context{}.WithReach(model.Reach{URLRoot: "wiki"})
 	keys := listKeys(nil, model.Query{Subject: "alice", Action: "GET", Resource: "wiki/Payroll;v=1/a", Context: checkContext}, nil)
-	for pattern, expected := range map[string]bool{"prod/web/**": false, "wiki/plans/**": false, "wiki/PAYROLL/**": true, "*/payroll/a": true} {
+	for pattern, expected := range map[string]bool{
+		"prod/web/**": false, "wiki/plans/**": false, "wiki/PAYROLL/**": true, "*/payroll/a": true,
+	} {
 		encoded, err := (&wire.IndexChange{Kind: &wire.IndexChange_AddDenyRule{AddDenyRule: &wire.IndexDenyRule{}}}).MarshalVT()
 		testutil.RequireNoError(t, err)
 		changes := changeSet{}
