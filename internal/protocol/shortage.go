@@ -64,7 +64,8 @@ func checkResources(n *Node, writes []*pb.Write) *apierror.Error {
 		return nil
 	}
 	return apierror.New(apierror.ResourcesLow,
-		"disk space or memory is low on %s, so a call with a new grant, delegation or membership is refused; revocations and checks are not",
+		"disk space or memory is low on %s, so a call with a new grant, delegation or membership is refused, "+
+			"as is one that puts an action set; revocations and checks are not",
 		strings.Join(lowNodes, ", "))
 }
 

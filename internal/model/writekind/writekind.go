@@ -127,7 +127,8 @@ func IsRevocation(write *pb.Write) bool {
 // AddsGrant reports whether write adds a record to the state at a rate that only the caller limits.
 func AddsGrant(write *pb.Write) bool {
 	return HasStep(write, func(step *pb.Write) bool {
-		return step.GetGrant() != nil || step.GetDelegate() != nil || step.GetAddMember() != nil || step.GetAddDirectoryMember() != nil
+		return step.GetGrant() != nil || step.GetDelegate() != nil || step.GetAddMember() != nil || step.GetAddDirectoryMember() != nil ||
+			step.GetPutActionSet() != nil
 	})
 }
 

@@ -72,6 +72,7 @@ type service struct {
 	Options
 	refusals refusalLimiter
 	batches  batchLimiter
+	actions  actionLimiter
 }
 
 // Backend adapts a service to server.Backend.

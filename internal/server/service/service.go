@@ -261,7 +261,7 @@ func (s *service) runWrites(ctx context.Context, caller *wire.Caller, writes []*
 	if err := s.chargeRemovalReports(ctx, &request, caller, validWrites); err != nil {
 		return nil, err
 	}
-	outcomes, err := s.proposeWrites(ctx, caller, class, validWrites)
+	outcomes, err := proposeWithinActionLimit(ctx, s, caller, class, validWrites)
 	if err != nil {
 		isRefusedByLeader = errors.Is(err, forwarder.ErrQueueFull)
 		return nil, err
