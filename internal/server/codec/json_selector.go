@@ -1,6 +1,7 @@
 package codec
 
 import (
+	"cmp"
 	"encoding/json"
 	"slices"
 
@@ -73,11 +74,24 @@ func validateBatchSelectors(data []byte, batch *pb.BatchWriteRequest) *apierror.
 		return apierror.NewInvalid("writes", "%s", truncateText(err.Error()))
 	}
 	for index, item := range items {
-		if err := validateSelectors(item, batch.GetWrites()[index]); err != nil {
+		write := batch.GetWrites()[index]
+		err := validateSelectors(item, write)
+		if role := cmp.Or(write.GetAddRole(), write.GetRemoveRole()); err != nil && role != nil {
+			// No replica accepts an empty scope, so only this write fails, also behind an agent. See HasEmptyScopes.
+			role.Scopes = []string{""}
+		} else if err != nil {
 			return prefixField(formatItemPath("writes", index), err)
 		}
 	}
 	return nil
+}
+
+// HasEmptyScopes reports whether role has the form in which a JSON batch passes on "scopes": [].
+func HasEmptyScopes(role *pb.RoleRequest) bool { return slices.Equal(role.GetScopes(), []string{""}) }
+
+// NewEmptySelectorError refuses an empty value of a field whose omission means "all".
+func NewEmptySelectorError(field string) *apierror.Error {
+	return apierror.NewInvalid(field, "must not be empty; omit the field to select all")
 }
 
 func prefixSelectorError(path string, err *apierror.Error) *apierror.Error {
@@ -95,7 +109,7 @@ func refuseEmptyFields(data []byte, message proto.Message, names ...protoreflect
 		}
 		// In the protobuf JSON mapping, null stands for an omitted field.
 		if value := findJSONField(data, message, name); value != nil && string(value) != "null" {
-			return apierror.NewInvalid(string(name), "must not be empty; omit the field to select all")
+			return NewEmptySelectorError(string(name))
 		}
 	}
 	return nil

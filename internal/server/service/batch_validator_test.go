@@ -2,12 +2,17 @@ package service
 
 import (
 	"context"
+	"fmt"
 	"testing"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/model/writekind"
 	"polaris.example/grantd/internal/server/admission"
+	"polaris.example/grantd/internal/server/codec"
+	"polaris.example/grantd/internal/state"
 	"polaris.example/grantd/internal/state/queries"
 	"polaris.example/grantd/internal/state/statetest"
 	"polaris.example/grantd/internal/state/tables"
@@ -44,6 +49,24 @@ func TestNewRuleDoesNotRefuseARetry(t *testing.T) {
 	statetest.RequireReason(t, validateAsAdmin(f, write), apierror.InvalidArgument, "comma")
 	f.ExpectWrite("admin", write, statetest.Succeeded)
 	statetest.RequireReason(t, validateAsAdmin(f, write), statetest.Succeeded)
+}
+
+func TestEmptyScopesInAJSONBatchRefuseOnlyAFirstAttempt(t *testing.T) {
+	f := statetest.NewFixture(t)
+	for _, kind := range []string{"add_role", "remove_role"} {
+		original := f.ParseWrite(`%s {subject: "gateway" role: "checker"}`, kind)
+		_, operationID := writekind.GetRequest(original)
+		body := fmt.Sprintf(`{"writes": [{%q: {"operation_id": %q, "subject": "gateway", "role": "checker", "scopes": []}}]}`, kind, *operationID)
+		var batch pb.BatchWriteRequest
+		statetest.RequireReason(t, codec.JSON{}.Decode([]byte(body), &batch), statetest.Succeeded)
+		write := batch.Writes[0]
+		statetest.RequireReason(t, validateAsAdmin(f, write), apierror.InvalidArgument, "omit the field")
+		// A node without that refusal must not accept the decoded write either.
+		statetest.RequireReason(t, state.ValidateRetry(write), apierror.InvalidArgument)
+		expectedIndex := f.ExpectWrite("admin", original, statetest.Succeeded).Index
+		statetest.RequireReason(t, validateAsAdmin(f, write), statetest.Succeeded)
+		testutil.RequireEqual(t, "index of the retry", f.ExpectWrite("admin", write, statetest.Succeeded).Index, expectedIndex)
+	}
 }
 
 func TestUpdateMayKeepButNotAddAPaddedName(t *testing.T) {
