@@ -69,7 +69,7 @@ func validateTicketPattern(pattern string) *apierror.Error {
 	if err != nil {
 		return apierror.NewInvalid(ticketPatternField, "%v", err)
 	}
-	if program, err := syntax.Compile(parsed.Simplify()); err != nil || len(program.Inst) > model.MaxTicketInstructionCount {
+	if !fitsInstructionLimit(parsed) {
 		return apierror.NewForField(apierror.LimitExceeded, ticketPatternField,
 			"%s compiles to more than %d instructions; lower its repetition counts", model.Quote(pattern), model.MaxTicketInstructionCount)
 	}
@@ -77,6 +77,31 @@ func validateTicketPattern(pattern string) *apierror.Error {
 		return apierror.NewInvalid(ticketPatternField, "%s matches empty text, so it would require no ticket", model.Quote(pattern))
 	}
 	return nil
+}
+
+// fitsInstructionLimit compiles parsed only if it is small, because any caller can send a pattern, and a short one can expand 1,000 times.
+func fitsInstructionLimit(parsed *syntax.Regexp) bool {
+	// Some nodes, such as those of concatenations, compile to no instruction.
+	const maxNodesPerInstruction = 8
+	if countExpandedNodes(parsed) > maxNodesPerInstruction*model.MaxTicketInstructionCount {
+		return false
+	}
+	program, err := syntax.Compile(parsed.Simplify())
+	return err == nil && len(program.Inst) <= model.MaxTicketInstructionCount
+}
+
+// countExpandedNodes returns the size of expression with its repetitions written out, and with a node for each literal character.
+func countExpandedNodes(expression *syntax.Regexp) (nodeCount int) {
+	if expression.Op == syntax.OpLiteral {
+		return len(expression.Rune)
+	}
+	for _, operand := range expression.Sub {
+		nodeCount += countExpandedNodes(operand)
+	}
+	if expression.Op == syntax.OpRepeat {
+		nodeCount *= max(expression.Min, expression.Max, 1)
+	}
+	return nodeCount + 1
 }
 
 func findRequirementField(definition *pb.Entitlement) string {

@@ -1,6 +1,8 @@
 package elevation_test
 
 import (
+	"runtime"
+	"strings"
 	"testing"
 	"time"
 
@@ -52,6 +54,29 @@ func TestUnsuitableTicketPatternsAreRefused(t *testing.T) {
 	} {
 		write := f.ParseWrite(`create_entitlement {entitlement {%s ticket_pattern: %q}}`, guardedEntitlementFields, pattern)
 		statetest.RequireReason(t, state.ValidateWrite(write), expected)
+	}
+}
+
+func TestLargeTicketPatternIsRefusedBeforeItIsCompiled(t *testing.T) {
+	const maxAllocatedBytes = 4 << 20
+	f := statetest.NewFixture(t)
+	for pattern, expected := range map[string]string{
+		"(?:" + strings.Repeat("a?", 120) + "){1000}":     apierror.LimitExceeded,
+		"(?:" + strings.Repeat("a", 240) + "){1000,}":     apierror.LimitExceeded,
+		"((" + strings.Repeat("()", 110) + "){30}){0,30}": apierror.LimitExceeded,
+		"a{254}":            statetest.Succeeded,
+		"(?:[a-z]-?){1,60}": statetest.Succeeded,
+	} {
+		write := f.ParseWrite(`create_entitlement {entitlement {
+			name: "db" resource: "db" actions: "read" requesters {subjects: "alice"} ticket_pattern: %q}}`, pattern)
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		failure := state.ValidateWrite(write)
+		runtime.ReadMemStats(&after)
+		statetest.RequireReason(t, failure, expected)
+		if byteCount := after.TotalAlloc - before.TotalAlloc; byteCount > maxAllocatedBytes {
+			t.Errorf("the validation of %q allocated %d bytes, expected at most %d", pattern, byteCount, maxAllocatedBytes)
+		}
 	}
 }
 
