@@ -12,6 +12,7 @@ import (
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/protocol"
 	"polaris.example/grantd/internal/protocol/clock"
+	"polaris.example/grantd/internal/server/admission"
 )
 
 // reasonNoScope is why an agent without a LocalDecider forwards a check.
@@ -36,6 +37,14 @@ func (b *backend) TryChecks(batch *protocol.CheckBatch) (isDone bool) {
 
 // WaitForChecks forwards the undecided checks on the SDK's streams. The SDK's CheckTimeout and the deadline of ctx bound the wait.
 func (b *backend) WaitForChecks(ctx context.Context, batch *protocol.CheckBatch, resume func()) {
+	if byteCount := countUnchargedBytes(batch.Checks); byteCount > admission.MaxSmallBytes {
+		go b.reserveAndForward(ctx, batch, byteCount, resume)
+		return
+	}
+	b.forwardBatch(ctx, batch, resume)
+}
+
+func (b *backend) forwardBatch(ctx context.Context, batch *protocol.CheckBatch, resume func()) {
 	f := &forwardedBatch{backend: b, ctx: ctx, batch: batch, resume: resume, startedAt: time.Now()}
 	var queries []client.Query
 	for index := range batch.Checks {
