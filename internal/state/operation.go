@@ -166,6 +166,9 @@ func ValidateFirstAttempt(s *tables.Summary, write *pb.Write) *apierror.Error {
 			validation.ClearStoredNames(checked.GetUpdateEntitlement().Entitlement, present)
 		}
 	}
+	if write.GetPutDenyRule() != nil && s != nil && s.Access.IsQuarantined() {
+		checked = nil // A recovery puts the lost rules again, with the names that an earlier release has accepted.
+	}
 	if failure := validation.ValidateNewNames(checked); failure != nil {
 		return failure
 	}

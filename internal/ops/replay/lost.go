@@ -20,6 +20,8 @@ type lostHistory struct {
 	revocations []*pb.Write
 	// addedActionsByRule has the actions that changes of action sets gave each deny rule after its last put.
 	addedActionsByRule map[string][]string
+	// rulePositions has, by name, the position of the last put of each deny rule in revocations.
+	rulePositions map[string]uint64
 	// clusterID is that of the first clock evidence.
 	clusterID   string
 	hasDataLoss bool
@@ -79,7 +81,7 @@ type userVersion struct {
 
 func newLostHistory() *lostHistory {
 	return &lostHistory{
-		addedActionsByRule: map[string][]string{},
+		addedActionsByRule: map[string][]string{}, rulePositions: map[string]uint64{},
 
 		creationIDs: map[string]bool{}, deletedGroupIDs: map[string]bool{}, deletedUserIDs: map[string]bool{},
 		inactiveUserIDs: map[string]bool{},

@@ -24,15 +24,22 @@ func (h *lostHistory) trackDenyRule(event *pb.AuditEvent) bool {
 		return false
 	}
 	delete(h.addedActionsByRule, name)
+	delete(h.rulePositions, name)
 	h.revocations = slices.DeleteFunc(h.revocations, func(write *pb.Write) bool { return write.GetPutDenyRule().GetName() == name })
 	if put != nil {
 		write := newRepetition(event)
 		request := write.GetPutDenyRule()
 		request.Ttl, request.ExpiresAt, request.CreateOnly = nil, event.GetChange().GetExpiresAt(), false
 		request.Actions = event.GetChange().GetActions() // The restored action sets may lack some.
-		h.revocations = append(h.revocations, write)
+		h.revocations, h.rulePositions[name] = append(h.revocations, write), h.position
 	}
 	return true
+}
+
+// isSupersededRule reports whether an earlier run has repeated a later put of the deny rule name than the export has.
+func (r *replay) isSupersededRule(name string) bool {
+	position, isPut := r.lost.rulePositions[name]
+	return isPut && position < r.own.renamePositions[hashRuleName(name)]
 }
 
 // repeatRuleActions gives each rule the actions that it gained through lost changes of action sets. Those changes are not repeated.

@@ -2,11 +2,15 @@ package replay
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"testing"
+	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/base/testutil"
+	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/state"
 	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/statetest"
 )
@@ -94,4 +98,35 @@ func TestReplayDoesNotPutADeletedConditionAgain(t *testing.T) {
 	testutil.RequireNoError(t, replayHistory(lost, own))
 	own.AcceptGrantsAsRecovery()
 	own.ExpectCheck("alice", "docs/a", pb.Reason_CONDITION_FAILED)
+}
+
+func TestReplayKeepsTheLatestVersionOfARuleInAnyOrderOfExports(t *testing.T) {
+	const putRule = `put_deny_rule {name: "freeze" resource: %q actions: "read" ttl {seconds: 900000}}`
+	for _, order := range [][]int{{0, 1}, {1, 0}, {1, 0, 1}, {0, 1, 0}} {
+		original, own := newForkedHistories(t, migration.LatestFormat, func(f *statetest.Fixture) {
+			grantToAlice(f)
+			f.IssueGrant("bob", time.Hour)
+		})
+		original.RunWrite("admin", putRule, "docs/b")
+		intermediate, _ := newForkedHistories(t, migration.LatestFormat, grantToAlice)
+		recoverHistory(original, intermediate)
+		intermediate.RunWrite("admin", putRule, "docs/**")
+		acceptDataLoss(own)
+		for _, index := range order {
+			if err := replayHistory([]*statetest.Fixture{original, intermediate}[index], own); !errors.Is(err, ErrOtherExportNeeded) {
+				testutil.RequireNoError(t, err)
+			}
+		}
+		own.AcceptGrantsAsRecovery()
+		own.ExpectCheck("alice", "docs/a", pb.Reason_DENIED_BY_RULE)
+	}
+}
+
+func TestReplayPutsARuleWithNamesThatOnlyEarlierReleasesAccept(t *testing.T) {
+	const putRule = `put_deny_rule {name: "freeze" resource: "docs/**" actions: ["deploy,delete", "read", "write "] ttl {seconds: 900000}}`
+	lost, own := newForkedHistories(t, migration.Format5, grantToAlice)
+	lost.ExpectWrite("admin", lost.ParseWrite(putRule), statetest.Succeeded)
+	recoverHistory(lost, own)
+	own.ExpectCheck("alice", "docs/a", pb.Reason_DENIED_BY_RULE)
+	statetest.RequireReason(t, state.ValidateFirstAttempt(own.Machine.GetSummary(), own.ParseWrite(putRule)), apierror.InvalidArgument)
 }

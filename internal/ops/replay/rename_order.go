@@ -14,6 +14,7 @@ import (
 // Exports can be replayed in any order, and can be of different histories. So that none restores an earlier name, a run lists
 // in its receipts the position of each renamed entry's last version. That key is the entry's hash, followed by the position.
 // A history with a data loss can have a group under another ID, so its released group names get such keys too.
+// So does the last put of each deny rule, which an earlier version must not replace.
 
 const entryHashLength = 8
 
@@ -24,6 +25,11 @@ func hashEntry(entry *pb.DirectoryEntry) uint64 {
 
 func hashGroupName(name string) uint64 {
 	hash := sha256.Sum256([]byte("group name " + model.LowercaseASCII(name)))
+	return binary.BigEndian.Uint64(hash[:])
+}
+
+func hashRuleName(name string) uint64 {
+	hash := sha256.Sum256([]byte("deny rule " + name))
 	return binary.BigEndian.Uint64(hash[:])
 }
 
@@ -73,6 +79,9 @@ func (h *lostHistory) listRenameKeys(entriesBeforeLoss map[uint64]*pb.DirectoryE
 		if last.isRenamed || entriesBeforeLoss[hash] != nil {
 			positions[hash] = last.position
 		}
+	}
+	for name, position := range h.rulePositions {
+		positions[hashRuleName(name)] = position
 	}
 	for _, hash := range slices.Sorted(maps.Keys(positions)) {
 		keys = append(keys, writeKey(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, hash), positions[hash])))

@@ -57,7 +57,8 @@ func (c stateCluster) BatchWrite(_ context.Context, request *pb.BatchWriteReques
 	for _, write := range request.Writes {
 		_, operationID := writekind.GetRequest(write)
 		*operationID = c.NewID()
-		statetest.RequireReason(c, state.ValidateWrite(write), statetest.Succeeded)
+		statetest.RequireReason(c, state.ValidateRetry(write), statetest.Succeeded)
+		statetest.RequireReason(c, state.ValidateFirstAttempt(c.Machine.GetSummary(), write), statetest.Succeeded)
 	}
 	return &pb.BatchWriteResponse{Results: c.ApplyEntry(c.NewEntry(statetest.RecoveryCaller, request.Writes...)).Results[0].Writes}, nil
 }
