@@ -59,6 +59,30 @@ func TestFollowReplacesADamagedGeneration(t *testing.T) {
 	}
 }
 
+func TestRunningFollowerReplacesAGenerationThatLostAFile(t *testing.T) {
+	t.Parallel()
+	v := newTestVoter(t, 1)
+	for _, pattern := range []string{backupName, "0000000001-*.entries", "0000000002-*.entries"} {
+		f := &follower{FollowOptions: newFollowOptions(t.TempDir()), cluster: v}
+		testutil.RequireNoError(t, f.openNewestGeneration())
+		t.Cleanup(func() { f.current.closeLog() })
+		copyNewGrant := func() error {
+			v.issueGrant("alice")
+			v.updateArchives()
+			return errors.Join(f.copyLog(t.Context()), f.renewBackup(t.Context()))
+		}
+		for range 3 {
+			f.current.closeLog()
+			testutil.RequireNoError(t, copyNewGrant())
+		}
+		paths, _ := filepath.Glob(filepath.Join(getGenerationPath(f.Directory, 1), pattern))
+		testutil.RequireNoError(t, os.Remove(paths[0]))
+		_ = copyNewGrant() // The append fails if the deleted file is the open one.
+		testutil.RequireNoError(t, copyNewGrant())
+		v.requireCurrentCopy(f.Directory, 1, 2)
+	}
+}
+
 // skippingCluster lacks the segment after skippedSequence.
 type skippingCluster struct {
 	*testVoter

@@ -1,15 +1,20 @@
 package backup
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"polaris.example/grantd/internal/replica/auditarchive"
+	"polaris.example/grantd/internal/state/audit"
 )
 
 // errForeignPrefix ends Follow, because its files would replace or supersede those in the bucket.
@@ -104,7 +109,7 @@ func (f *follower) adoptBucket() error {
 }
 
 // continueBucket requires that first, the directory's first backup, has the adopted history.
-// Only then it downloads the last audit segment, so that the directory does not fetch the earlier records again.
+// Only then it downloads the last audit segment before any recent gap, so that the directory fetches only the later records.
 func (f *follower) continueBucket(first Description) error {
 	if f.adopted.HistoryID != first.HistoryID || f.adopted.ClusterID != first.ClusterID {
 		return fmt.Errorf("%s has another history, of cluster %q: %w", f.Upload, f.adopted.ClusterID, errForeignPrefix)
@@ -115,9 +120,63 @@ func (f *follower) continueBucket(first Description) error {
 	if err != nil || len(entries) == 0 || f.audit.GetLastSequence() != 0 {
 		return err
 	}
-	encoded, err := remote.ReadFile(entries[len(entries)-1].Name())
+	name, err := findSegmentBeforeGap(remote, entries)
+	if err != nil || name == "" {
+		return err
+	}
+	encoded, err := remote.ReadFile(name)
 	if err != nil || parseLastSequence(encoded) == 0 {
 		return ignoreUnavailable(err)
 	}
 	return f.audit.AppendSegment(encoded)
+}
+
+// findSegmentBeforeGap returns the name of the segment before the first gap among the last keptAuditSegmentCount of entries,
+// or of the last segment if they have no gap. It returns "" if the gap precedes them all.
+// Segments are uploaded in parallel, so the loss of a directory can leave a gap.
+func findSegmentBeforeGap(remote fs.FS, entries []fs.DirEntry) (name string, err error) {
+	next := uint64(1)
+	if len(entries) > keptAuditSegmentCount {
+		entries = entries[len(entries)-keptAuditSegmentCount:]
+		next = auditarchive.ParseSegmentName(entries[0].Name())
+	}
+	lastSequences := make([]uint64, len(entries))
+	var group errgroup.Group
+	group.SetLimit(parallelUploadCount)
+	for index, entry := range entries {
+		group.Go(func() (err error) {
+			lastSequences[index], err = readLastSequence(remote, entry.Name())
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return "", err
+	}
+	for index, entry := range entries {
+		if next != 0 && auditarchive.ParseSegmentName(entry.Name()) > next {
+			break
+		}
+		// The end of an unreadable segment is unknown, so it shows no gap.
+		if next = 0; lastSequences[index] != 0 {
+			name, next = entry.Name(), lastSequences[index]+1
+		}
+	}
+	return name, nil
+}
+
+// readLastSequence reads only the header of the audit segment name. It returns 0 if that is unavailable or damaged.
+func readLastSequence(remote fs.FS, name string) (uint64, error) {
+	opened, err := remote.Open(name)
+	if err != nil {
+		return 0, ignoreUnavailable(err)
+	}
+	defer opened.Close()
+	reader := bufio.NewReader(opened)
+	if _, err := reader.Peek(1); err != nil && !errors.Is(err, io.EOF) {
+		return 0, ignoreUnavailable(err)
+	}
+	if header, err := audit.ReadSegmentHeader(reader); err == nil {
+		return header.LastSequence, nil
+	}
+	return 0, nil
 }

@@ -81,9 +81,11 @@ type follower struct {
 	// firstContinuedNumber is the oldest generation whose backup is known to lead to the end of current.
 	// It exceeds currentNumber if current is damaged.
 	firstContinuedNumber int
-	// isVerified is true once current has been verified, after the uploads had found verifiedDamageCount damaged files.
+	// isVerified is true once current has been verified, when getDamageCount returned verifiedDamageCount.
 	isVerified          bool
 	verifiedDamageCount int64
+	// fileLossCount counts the times that a file of the current generation was found deleted or truncated.
+	fileLossCount int64
 	// historyID is that of the last response that continued current.
 	historyID uint64
 	// backupCause says why a new generation is due, or is empty.
@@ -218,7 +220,10 @@ func (f *follower) copyLog(ctx context.Context) error {
 	if f.current == nil {
 		return nil
 	}
-	response, err := f.current.copyLog(ctx, f.cluster, f.uploader == nil && f.isVerified && !f.isCurrentDamaged())
+	if f.current.detectLostBytes(getGenerationPath(f.Directory, f.currentNumber)) {
+		f.fileLossCount++
+	}
+	response, err := f.current.copyLog(ctx, f.cluster, f.uploader == nil && !f.needsVerification() && !f.isCurrentDamaged())
 	if err != nil {
 		return err
 	}
@@ -254,9 +259,9 @@ func (f *follower) isCurrentDamaged() bool { return f.firstContinuedNumber > f.c
 
 func (f *follower) getDamageCount() int64 {
 	if f.uploader == nil {
-		return 0
+		return f.fileLossCount
 	}
-	return f.uploader.damageCount.Load()
+	return f.fileLossCount + f.uploader.damageCount.Load()
 }
 
 func (f *follower) needsVerification() bool {
@@ -264,7 +269,7 @@ func (f *follower) needsVerification() bool {
 }
 
 // verifyCurrentGeneration makes a new generation due if a restore would refuse the current one.
-// It reads the files once after the start, and whenever an upload has found damage.
+// It reads the files once after the start, and whenever a file has shrunk or an upload has found damage.
 func (f *follower) verifyCurrentGeneration(context.Context) error {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
@@ -344,7 +349,7 @@ func (f *follower) publishGeneration(ctx context.Context, next *generation, path
 	if err != nil {
 		return err
 	}
-	number := slices.Max(append(numbers, f.adoptedNumber)) + 1
+	number := slices.Max(append(numbers, f.adoptedNumber, f.currentNumber)) + 1
 	if err := os.Rename(path, getGenerationPath(f.Directory, number)); err != nil {
 		return err
 	}

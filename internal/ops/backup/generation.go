@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -19,9 +20,9 @@ import (
 
 // The names in a directory of Follow, and in each of its generations.
 const (
-	generationNameFormat = "generation-%08d"
+	generationNameFormat = logarchive.GenerationPrefix + "%08d"
 	unfinishedName       = "unfinished"
-	backupName           = "grantd.backup"
+	backupName           = logarchive.BackupName
 	manifestName         = "manifest.json"
 )
 
@@ -147,6 +148,17 @@ func (g *generation) measureFiles(path string) error {
 		}
 	}
 	return err
+}
+
+// detectLostBytes reports whether the files at path have become smaller since the last call, as after the deletion of one.
+func (g *generation) detectLostBytes(path string) bool {
+	var measured generation
+	if err := measured.measureFiles(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return false // The next call compares with the same sizes.
+	}
+	isSmaller := measured.backupSize < g.backupSize || measured.logSize < g.logSize
+	g.backupSize, g.logSize = measured.backupSize, measured.logSize
+	return isSmaller
 }
 
 // closeLog does nothing for a nil generation.

@@ -7,6 +7,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -181,4 +182,54 @@ func TestRestoreUntilATimeEndsWithinTheLogTailOfAnOfflineBackup(t *testing.T) {
 		testutil.RequireEqual(t, "index of the restore", summary.Index, span.Previous.Index+uint64(grantCount)+1)
 		testutil.RequireEqual(t, "grant count", v.disk.GetMachine().GetGrantCount(), grantCount)
 	}
+}
+
+func TestRestoreUntilATimeRefusesToEndAtARecovery(t *testing.T) {
+	t.Parallel()
+	for _, isRestored := range []bool{false, true} {
+		v := newTestVoter(t, 1)
+		backupPath := v.createOnlineBackup()
+		v.issueGrant("alice")
+		v.updateArchives()
+		lastTime := v.getFloor()
+		if v.builder.Now = v.builder.Now.Add(time.Minute); isRestored {
+			v.restoreAndResume(v.newRestoreOptions("restored", backupPath, v.loseDisk()))
+		} else {
+			v.acceptDataLoss()
+		}
+		v.updateArchives()
+		verifyUntil := func(end logarchive.End) error {
+			_, err := Verify(Input{BackupPath: backupPath, Archives: Archives{Directories: []string{v.settings.DataDirectory}, End: &end}}, "")
+			return err
+		}
+		err := verifyUntil(logarchive.End{Time: lastTime.Add(time.Second)})
+		requireErrorText(t, err, "the archive of the abandoned history", "--log-end ")
+		_, position, _ := strings.Cut(err.Error(), "--log-end ")
+		end, err := logarchive.ParseEnd(position)
+		testutil.RequireNoError(t, err)
+		end.Time = lastTime.Add(time.Second)
+		testutil.RequireNoError(t, verifyUntil(*end))
+		for _, provenTime := range []model.Time{lastTime - 1, v.getFloor().Add(-time.Second)} {
+			testutil.RequireNoError(t, verifyUntil(logarchive.End{Time: provenTime}))
+		}
+	}
+}
+
+func TestRestoreUntilATimeBeforeARestoreThatTheFollowerContinued(t *testing.T) {
+	t.Parallel()
+	v, directory := newTestVoter(t, 1), t.TempDir()
+	v.followOnce(directory)
+	v.issueGrant("alice")
+	endTime, expectedIndex := v.getFloor(), v.disk.GetAppliedPosition().Index
+	v.issueGrant("bob")
+	v.followOnce(directory)
+	v.loseDisk()
+	v.restoreAndResume(v.newRestoreOptions("restored", directory))
+	v.followOnce(directory)
+	v.issueGrant("carol")
+	v.followOnce(directory)
+	v.requireCurrentCopy(directory, 1, 2)
+	report, err := Verify(newInputUntil(directory, endTime), v.getConfigPath())
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, "restored index", report.Log.Index, expectedIndex)
 }

@@ -243,3 +243,20 @@ func checkPartsOfEarlierVersion(s *uploadScenario) {
 	s.requireUpload()
 	testutil.RequireEqual(s, "parts of the last file", s.countObjects("*/*.part-*"), 1)
 }
+
+// The follower's machine is lost before the upload of one audit segment has ended, and after that of later ones.
+func checkAuditGapIsFilled(s *uploadScenario) {
+	for _, subject := range []string{"alice", "bob", "carol"} {
+		s.sealAuditSegment(subject)
+	}
+	s.requireUpload()
+	for index := range 2 {
+		names, err := fs.Glob(s.openBucket(), auditarchive.DirectoryName+"/*.segment")
+		testutil.RequireNoError(s, err)
+		testutil.RequireNoError(s, s.openBucket().DeleteObject(s.Context(), names[index]))
+		s.options.Directory = s.TempDir()
+		s.requireUpload()
+		testutil.RequireEqual(s, "audit segments", s.countObjects(auditarchive.DirectoryName+"/*.segment"), len(names))
+		s.requireSameAuditLog(s.options.Upload, "alice")
+	}
+}

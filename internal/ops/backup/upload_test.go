@@ -67,6 +67,7 @@ func TestUpload(t *testing.T) {
 		"an outage deletes nothing and is reported": checkOutage,
 		"a backup's failure loses no entry":         checkFailedBackupUpload,
 		"a new directory continues the bucket":      checkNewDirectory,
+		"a new directory fills an audit gap":        checkAuditGapIsFilled,
 		"another cluster is refused":                checkOtherCluster,
 		"a late completion replaces no part":        checkLateCompletion,
 		"only a stored index is reported":           checkCopiedIndex,

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"path"
 	"slices"
 	"strconv"
 	"strings"
@@ -103,7 +102,7 @@ func (s *search) findChain(sources []Source) (*Chain, error) {
 		files = slices.DeleteFunc(files, (*file).hasOnlyRestore)
 		if len(files) > 0 && !slices.ContainsFunc(files, func(f *file) bool {
 			return f.lastHeader.ClusterId == query.ClusterID || chain.HasClusterID(f.lastHeader.ClusterId)
-		}) {
+		}) && !s.isLaterCluster(files[0].lastHeader.ClusterId) {
 			return nil, fmt.Errorf("the archive %s is of cluster %q, and does not continue the state of cluster %q",
 				files[0].source.Name, files[len(files)-1].lastHeader.ClusterId, query.ClusterID)
 		}
@@ -111,30 +110,33 @@ func (s *search) findChain(sources []Source) (*Chain, error) {
 	return chain, chain.checkSigner()
 }
 
+// isLaterCluster reports whether the hashes lead from the state to the first file of clusterID, which s.End can exclude from the chain.
+func (s *search) isLaterCluster(clusterID string) bool {
+	files := slices.DeleteFunc(slices.Clone(s.files), func(f *file) bool { return f.lastHeader.ClusterId != clusterID })
+	first := slices.MinFunc(files, func(x, y *file) int { return cmp.Compare(x.last.Index, y.last.Index) })
+	_, err := s.traceChain(first.last)
+	return s.End != nil && err == nil
+}
+
 // search is the state of FindChain.
 type search struct {
 	Query
 	// files have at least one intact segment.
 	files []*file
-	// damage lists every unreadable part of a file. finalDamage lists those in a directory's last file, which no later file bounds.
+	// damage lists every unreadable part of a file. finalDamage lists those that can hide the newest entries.
 	damage, finalDamage []error
 }
 
 // addFiles takes the files of one source in lexical order, and returns those with an intact segment.
 func (s *search) addFiles(files []*file) (intact []*file) {
-	hasLaterFile := map[string]bool{}
+	intact = slices.DeleteFunc(slices.Clone(files), func(f *file) bool { return f.lastHeader == nil })
 	for _, f := range slices.Backward(files) {
-		directory := path.Dir(f.path)
 		if f.damage != nil {
-			if s.damage = append(s.damage, f.damage); !hasLaterFile[directory] {
+			if s.damage = append(s.damage, f.damage); !isDamageBounded(f, intact) {
 				s.finalDamage = append(s.finalDamage, f.damage)
 			}
 		}
-		if f.lastHeader != nil {
-			intact, hasLaterFile[directory] = append(intact, f), true
-		}
 	}
-	slices.Reverse(intact)
 	s.files = append(s.files, intact...)
 	return intact
 }

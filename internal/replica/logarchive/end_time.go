@@ -74,7 +74,48 @@ func (s *search) selectChainByTime() (*Chain, error) {
 	if err != nil {
 		return nil, err
 	}
-	return chain, extended.checkSigner()
+	if err := extended.checkSigner(); err != nil {
+		return nil, err
+	}
+	return chain, s.checkNoFinalRecovery(extended, chain.End)
+}
+
+// checkNoFinalRecovery fails if a restore or a data loss follows the last entry of extended with a time up to s.End.Time.
+// That recovery can have abandoned entries up to that time. extended has one entry after end, which is the first with a later time.
+func (s *search) checkNoFinalRecovery(extended *Chain, end storage.Position) error {
+	var recoveryIndex uint64
+	lastTime := s.Floor
+	for segment, err := range extended.ReadSegments() {
+		if err != nil {
+			return err
+		}
+		for _, entry := range segment.Entries {
+			entryTime, _, err := describeEntry(entry)
+			switch {
+			case err != nil:
+				return err
+			case entryTime != 0 && entryTime <= s.End.Time:
+				recoveryIndex, lastTime = 0, max(lastTime, entryTime)
+			case isRecoveryEntry(entry):
+				recoveryIndex = cmp.Or(recoveryIndex, entry.GetIndex())
+			}
+		}
+	}
+	if recoveryIndex == 0 {
+		return nil
+	}
+	return s.addDamage(fmt.Errorf("--until is %s, but the log archive has no entry between %s and a restore or data loss at index %d, "+
+		"which can have abandoned entries up to --until. Add the archive of the abandoned history with --archive, "+
+		"or accept the earlier state by adding --log-end %s", s.End.Time, lastTime, recoveryIndex, end))
+}
+
+// isRecoveryEntry reports whether entry is a restore, or a cold start that accepts a data loss.
+func isRecoveryEntry(entry *raftpb.Entry) bool {
+	if storage.IsRestoreEntry(entry) {
+		return true
+	}
+	data, err := storage.DecodeEntryData(entry)
+	return err == nil && data.GetColdStart().GetDataLoss()
 }
 
 func (s *search) addDamage(err error) error { return errors.Join(append([]error{err}, s.damage...)...) }
