@@ -68,14 +68,11 @@ func TestReplayAfterADowngradeRepeatsAllThatTheClusterKnows(t *testing.T) {
 			t.Fatalf("error = %v, expected one with %q", err, fragment)
 		}
 	}
+	report, err := RepeatRevocations(t.Context(), cluster, exportHistory(lost))
+	requireErrorText(t, err, "needs cluster format 5")
+	testutil.RequireEqual(t, "writes that a second run sends again", report.RepeatedCount+report.AbsentCount, 0)
 	own.AcceptGrantsAsRecovery()
 	own.ExpectCheck("alice", "docs/a", pb.Reason_REVOKED)
 	own.ExpectCheck("bob", "docs/a", pb.Reason_REVOKED)
 	testutil.RequireEqual(t, "carol is suspended", own.Machine.GetSummary().Access.IsSuspended("carol"), true)
-
-	// Another run keeps the member who has been added since.
-	own.RunWrite("admin", `add_member {group: "sre" subject: "bob" ttl {seconds: 3600}}`)
-	_, err = RepeatRevocations(t.Context(), cluster, exportHistory(lost))
-	requireErrorText(t, err, "needs cluster format 5")
-	own.ExpectCheck("bob", "docs/a", pb.Reason_ALLOWED)
 }

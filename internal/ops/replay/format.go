@@ -24,24 +24,24 @@ func (r *replay) adaptToFormat(writes []*pb.Write) []*pb.Write {
 				"revoke the access that it denied, and pass --without-replay to accept-grants", write, format))
 			return true
 		}
-		r.adaptFields(write)
+		adaptFields(r.status, write)
 		return false
 	})
 }
 
 // adaptFields sets or clears the fields of write that depend on the cluster's format.
-func (r *replay) adaptFields(write *pb.Write) {
+func adaptFields(status *pb.GetStatusResponse, write *pb.Write) {
 	switch operation := write.GetOperation().(type) {
 	case *pb.Write_SuspendSubject:
 		// The export has an event for each subject that was suspended.
 		// SCIM's suspension of a renamed user's former subject must not reach the present one.
-		operation.SuspendSubject.OmitsOtherSubjects = hasFormat(r.status, migration.Format5)
+		operation.SuspendSubject.OmitsOtherSubjects = hasFormat(status, migration.Format5)
 	case *pb.Write_RemoveMember:
-		if !hasFormat(r.status, migration.Format5) {
+		if !hasFormat(status, migration.Format5) {
 			operation.RemoveMember.Owner = "" // The owner can have adopted a membership of the backup.
 		}
 	case *pb.Write_RetireAuthority:
-		if !hasFormat(r.status, migration.Format5) {
+		if !hasFormat(status, migration.Format5) {
 			operation.RetireAuthority.ServerKeys = nil
 		}
 	}

@@ -37,9 +37,9 @@ func (h *lostHistory) trackDenyRule(event *pb.AuditEvent) bool {
 }
 
 // isSupersededRule reports whether an earlier run has repeated a later put of the deny rule name than the export has.
-func (r *replay) isSupersededRule(name string) bool {
-	position, isPut := r.lost.rulePositions[name]
-	return isPut && position < r.own.renamePositions[hashRuleName(name)]
+func (h *lostHistory) isSupersededRule(name string, repeatedPositions map[uint64]uint64) bool {
+	position, isPut := h.rulePositions[name]
+	return isPut && position < repeatedPositions[hashRuleName(name)]
 }
 
 // repeatRuleActions gives each rule the actions that it gained through lost changes of action sets. Those changes are not repeated.

@@ -219,9 +219,9 @@ func (r *replay) planWrites(ctx context.Context) ([]*pb.Write, error) {
 		userRenames, inactiveUsers, r.lost.revocations, deactivations, formerUsers, inactiveReuses,
 		memberRemovals, groupDeletions, renames, handovers, r.listNodeRemovals(), reversals,
 	) {
-		r.adaptFields(write) // An earlier run has executed the adapted write.
+		adaptFields(r.status, write) // An earlier run has executed the adapted write.
 		switch {
-		case r.own.executedWrites[newWriteKey(write)], r.isSupersededRule(write.GetPutDenyRule().GetName()):
+		case r.own.executedWrites[newWriteKey(write)], r.lost.isSupersededRule(write.GetPutDenyRule().GetName(), r.own.renamePositions):
 			r.report.SkippedCount++
 		case r.own.recoverySubject != "" && write.GetSuspendSubject().GetSubject() == r.own.recoverySubject,
 			recoveryEntryID != "" && write.GetDeprovision().GetEntryId() == recoveryEntryID:
