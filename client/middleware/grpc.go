@@ -4,12 +4,16 @@ import (
 	"cmp"
 	"context"
 	"sync/atomic"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/status"
 
 	"polaris.example/grantd/client"
 )
+
+// uncertainCheckInterval is well below the usual width of a decision interval.
+const uncertainCheckInterval = 10 * time.Millisecond
 
 // GRPCMapping returns the query that must be allowed for a call. fullMethod has the form
 // /package.Service/Method. request is nil for a stream. Any error refuses the call.
@@ -94,6 +98,11 @@ func (s *checkedStream) RecvMsg(message any) error {
 func (s *checkedStream) repeatCheck() error {
 	if s.refusal.Load() == nil {
 		_, refusal := authorizeQuery(s.ctx, s.checker, s.query)
+		// While one grant takes over from another, neither is certain. The session ends if none does.
+		for refusal != nil && refusal.Reason == client.ValidityUncertain.String() && s.ctx.Err() == nil {
+			time.Sleep(uncertainCheckInterval)
+			_, refusal = authorizeQuery(s.ctx, s.checker, s.query)
+		}
 		s.refusal.CompareAndSwap(nil, refusal)
 	}
 	if refusal := s.refusal.Load(); refusal != nil {

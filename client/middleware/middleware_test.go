@@ -235,3 +235,29 @@ func TestPathKeepsItsSpellingsBesideTheApplicationsContext(t *testing.T) {
 	testutil.RequireEqual(t, "the root of the URL", reach.URLRoot, "sites/wiki")
 	testutil.RequireEqual(t, "the application's key", checker.query.Context.FindValue("mfa"), true)
 }
+
+// takeoverChecker answers VALIDITY_UNCERTAIN to the next uncertainCount checks.
+type takeoverChecker struct {
+	revocableChecker
+	uncertainCount int
+}
+
+func (c *takeoverChecker) Check(ctx context.Context, query client.Query) (client.Decision, error) {
+	if c.uncertainCount > 0 {
+		c.uncertainCount--
+		return client.Decision{Reason: client.ValidityUncertain}, nil
+	}
+	return c.revocableChecker.Check(ctx, query)
+}
+
+func TestStreamWaitsWhileAnotherGrantTakesOver(t *testing.T) {
+	checker := &takeoverChecker{revocableChecker: make(revocableChecker, 1)}
+	interceptCall := middleware.NewStreamInterceptor(checker, func(context.Context, string, any) (client.Query, error) {
+		return client.Query{}, nil
+	})
+	testutil.RequireNoError(t, interceptCall(nil, idleStream{t: t}, &grpc.StreamServerInfo{}, func(_ any, stream grpc.ServerStream) error {
+		checker.uncertainCount = 3
+		return stream.SendMsg(1)
+	}))
+	testutil.RequireEqual(t, "the checks that remain uncertain", checker.uncertainCount, 0)
+}

@@ -1,6 +1,8 @@
 package login
 
 import (
+	"context"
+	"errors"
 	"net/http"
 	"net/http/httptest"
 	"sync/atomic"
@@ -31,6 +33,27 @@ func TestValidTokenDoesNotWaitForASilentProvider(t *testing.T) {
 	}
 	close(release)
 	testutil.WaitUntil(t, time.Minute, "the refresh has begun", func() bool { return requestCount.Load() > 0 })
+	testutil.RequireNoError(t, store.withLock(func() error { return nil }))
+}
+
+func TestWaitForASilentProviderEndsWithTheContext(t *testing.T) {
+	t.Parallel()
+	_, store := signIn(t)
+	ctx, cancel := context.WithCancel(t.Context())
+	release := make(chan struct{})
+	silent := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
+		cancel()
+		<-release
+	}))
+	defer silent.Close()
+	expired := makeRefreshDue(t, store, -time.Hour)
+	expired.Issuer = silent.URL
+	testutil.RequireNoError(t, store.saveRecord(expired))
+
+	if _, err := store.NewTokenSource()(ctx); !errors.Is(err, context.Canceled) {
+		t.Errorf("got the error %v, expected the context's", err)
+	}
+	close(release)
 	testutil.RequireNoError(t, store.withLock(func() error { return nil }))
 }
 

@@ -99,12 +99,17 @@ func (r *record) refreshTokens(ctx context.Context, beforeExchange func()) error
 // NewTokenSource returns a function for client.Config.GetToken. It returns the
 // stored ID token, and refreshes it shortly before it expires.
 func (s *Store) NewTokenSource() func(context.Context) (string, error) {
-	var mutex sync.Mutex
+	// lock is a mutex whose wait ends with the caller's context.
+	lock := make(chan struct{}, 1)
 	var refresh *pendingRefresh
 	current := &record{}
 	return func(ctx context.Context) (string, error) {
-		mutex.Lock()
-		defer mutex.Unlock()
+		select {
+		case lock <- struct{}{}:
+			defer func() { <-lock }()
+		case <-ctx.Done():
+			return "", newRefreshWaitError(ctx)
+		}
 		if time.Now().Before(current.RefreshAt) {
 			return current.IDToken, nil
 		}
@@ -125,9 +130,15 @@ func (s *Store) NewTokenSource() func(context.Context) (string, error) {
 				if stored, err := s.loadRecord(); err == nil && time.Until(stored.ExpiresAt) > maxRefreshWait {
 					return stored.IDToken, nil
 				}
+			case <-ctx.Done():
+				return "", newRefreshWaitError(ctx)
 			}
 		}
 	}
+}
+
+func newRefreshWaitError(ctx context.Context) error {
+	return fmt.Errorf("the identity provider has not refreshed the sign-in: %w", context.Cause(ctx))
 }
 
 // pendingRefresh is a call of loadCurrentRecord in the background. result is set before errors gets its one value.

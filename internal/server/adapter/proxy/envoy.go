@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"strings"
 
@@ -58,6 +59,9 @@ func (s *envoyService) answerCheck(ctx context.Context, encodedRequest []byte) (
 	request, parseError := parseUnambiguousRequest(encodedRequest)
 	if admitted := admission.FindRequest(ctx); admitted != nil {
 		admitted.EndStep()
+	}
+	if errors.Is(parseError, errAmbiguousPath) && request.mode == reportOnlyMode {
+		return newReportResponse(apierror.InvalidArgument), nil
 	}
 	if parseError != nil {
 		return newDenialResponse(

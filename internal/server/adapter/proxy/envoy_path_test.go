@@ -42,3 +42,13 @@ func TestRawPathHeaderDistinguishesInvalidBytesFromExclamationMarks(t *testing.T
 		}
 	}
 }
+
+func TestAmbiguousPathPassesInReportOnlyMode(t *testing.T) {
+	data := encodeTestRequest(t, func(a *authpb.AttributeContext) {
+		a.Request.Http.Path, a.ContextExtensions[modeSetting] = "/Yahoo!", reportOnlyMode
+	})
+	response, err := new(envoyService).answerCheck(t.Context(), data)
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, "the request passes", response.GetOkResponse() != nil, true)
+	testutil.RequireEqual(t, "the report", response.GetStatus().GetMessage(), "report-only, not enforced: INVALID_ARGUMENT")
+}

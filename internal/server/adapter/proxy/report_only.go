@@ -58,10 +58,14 @@ func (s *envoyService) answerReport(ctx context.Context, request proxiedRequest)
 	if err != nil {
 		return nil, err
 	}
+	return newReportResponse(reason), nil
+}
+
+func newReportResponse(reason string) *authpb.CheckResponse {
 	// The service must not take a grant ID from the client for grantd's.
 	passed := &authpb.OkHttpResponse{Headers: newHeaders(reportHeader, reason), HeadersToRemove: []string{strings.ToLower(grantIDHeader)}}
 	return &authpb.CheckResponse{
 		Status:       &statuspb.Status{Message: "report-only, not enforced: " + reason},
 		HttpResponse: &authpb.CheckResponse_OkResponse{OkResponse: passed},
-	}, nil
+	}
 }
