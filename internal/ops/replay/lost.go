@@ -22,6 +22,8 @@ type lostHistory struct {
 	addedActionsByRule map[string][]string
 	// rulePositions has, by name, the position of the last put of each deny rule in revocations.
 	rulePositions map[string]uint64
+	// conditionsByName has the last lost put of each condition, which conjoinConditions does not change.
+	conditionsByName map[string]*pb.PutConditionRequest
 	// clusterID is that of the first clock evidence.
 	clusterID   string
 	hasDataLoss bool
@@ -82,6 +84,7 @@ type userVersion struct {
 func newLostHistory() *lostHistory {
 	return &lostHistory{
 		addedActionsByRule: map[string][]string{}, rulePositions: map[string]uint64{},
+		conditionsByName: map[string]*pb.PutConditionRequest{},
 
 		creationIDs: map[string]bool{}, deletedGroupIDs: map[string]bool{}, deletedUserIDs: map[string]bool{},
 		inactiveUserIDs: map[string]bool{},

@@ -3,6 +3,7 @@ package replay
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -73,6 +74,7 @@ func (h *lostHistory) trackCondition(event *pb.AuditEvent) bool {
 		return false
 	}
 	if name := getConditionName(write); name != "" {
+		h.conditionsByName[name] = write.GetPutCondition()
 		h.revocations = slices.DeleteFunc(h.revocations, func(earlier *pb.Write) bool { return getConditionName(earlier) == name })
 	}
 	h.revocations = append(h.revocations, newRepetition(event))
@@ -116,6 +118,17 @@ func (r *replay) conjoinConditions(ctx context.Context) error {
 	}
 	r.lost.revocations = slices.DeleteFunc(r.lost.revocations, func(write *pb.Write) bool { return write == nil })
 	return nil
+}
+
+// explainRefusal returns the failure of write. For a condition, whose conjunction can exceed a limit, it says how to continue.
+func (h *lostHistory) explainRefusal(write *pb.Write, refusal error) error {
+	lost := h.conditionsByName[write.GetPutCondition().GetName()]
+	if lost == nil {
+		return fmt.Errorf("repeat %v: %w", write, refusal)
+	}
+	return fmt.Errorf("condition %q cannot require both its restored and its lost version: %w; note the restored version, "+
+		"put the lost one, which has the required groups %q and the expression below, run the command again, "+
+		"and put the version that you intend before accept-grants\n%s", lost.Name, refusal, lost.RequiredGroups, lost.Expression)
 }
 
 const conjunction = " && "

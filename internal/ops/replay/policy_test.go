@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/model/writekind"
 	"polaris.example/grantd/internal/state"
 	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/statetest"
@@ -129,4 +131,42 @@ func TestReplayPutsARuleWithNamesThatOnlyEarlierReleasesAccept(t *testing.T) {
 	recoverHistory(lost, own)
 	own.ExpectCheck("alice", "docs/a", pb.Reason_DENIED_BY_RULE)
 	statetest.RequireReason(t, state.ValidateFirstAttempt(own.Machine.GetSummary(), own.ParseWrite(putRule)), apierror.InvalidArgument)
+}
+
+// validatingCluster returns the refusal of a single invalid write as its result, as a node does.
+type validatingCluster struct{ stateCluster }
+
+func (c validatingCluster) BatchWrite(ctx context.Context, request *pb.BatchWriteRequest) (*pb.BatchWriteResponse, error) {
+	_, operationID := writekind.GetRequest(request.Writes[0])
+	*operationID = c.NewID()
+	if failure := state.ValidateWrite(request.Writes[0]); failure != nil {
+		return &pb.BatchWriteResponse{Results: []*pb.WriteResult{{Error: failure.ToProto()}}}, nil
+	}
+	return c.stateCluster.BatchWrite(ctx, request)
+}
+
+// replayLongCondition replays the loss of lostPut, whose conjunction with the restored version exceeds the limit of an expression.
+func replayLongCondition(t *testing.T) (lost, own *statetest.Fixture, lostPut *pb.Write, err error) {
+	const putCondition = `put_condition {name: "offices" expression: "context.office == '%s'"}`
+	lost, own = newForkedHistories(t, migration.LatestFormat, func(f *statetest.Fixture) {
+		f.RunWrite("admin", putCondition, strings.Repeat("a", 1100))
+	})
+	lost.RunWrite("admin", putCondition, strings.Repeat("b", 1100))
+	acceptDataLoss(own)
+	_, err = RepeatRevocations(t.Context(), validatingCluster{stateCluster{own}}, exportHistory(lost))
+	return lost, own, own.ParseWrite(putCondition, strings.Repeat("b", 1100)), err
+}
+
+func TestReplaySaysHowToContinueIfAConjunctionIsRefused(t *testing.T) {
+	lost, own, lostPut, err := replayLongCondition(t)
+	requireErrorText(t, err, "before accept-grants\n"+lostPut.GetPutCondition().Expression)
+	own.ExpectWriteBy(statetest.RecoveryCaller, lostPut, statetest.Succeeded)
+	testutil.RequireNoError(t, replayHistory(lost, own))
+}
+
+func TestKnownIssueReplayOfALongConditionNeedsAnOperator(t *testing.T) {
+	testutil.ExpectFailure(t, "cannot require both", func() error {
+		_, _, _, err := replayLongCondition(t)
+		return err
+	})
 }

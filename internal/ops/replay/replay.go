@@ -274,7 +274,7 @@ func (r *replay) sendBatch(ctx context.Context, writes []*pb.Write) error {
 				absentKeys = append(absentKeys, newWriteKey(writes[position]))
 			}
 		default:
-			r.failures = append(r.failures, fmt.Errorf("repeat %v: %w", writes[position], apierror.FromProto(result.GetError())))
+			r.failures = append(r.failures, r.lost.explainRefusal(writes[position], apierror.FromProto(result.GetError())))
 		}
 	}
 	if err := r.sendReceipts(ctx, absentKeys); err != nil {
