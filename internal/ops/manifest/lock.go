@@ -151,6 +151,20 @@ func (l *Lock) BatchWrite(ctx context.Context, request *pb.BatchWriteRequest) (*
 	return l.client.BatchWrite(ctx, request)
 }
 
+// ReleaseStaleMarkers follows a failed plan, also after a signal. If it fails too, the next run releases those markers.
+func (l *Lock) ReleaseStaleMarkers(ctx context.Context) {
+	if l.stopHeartbeat == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), lockTimeout/2)
+	defer cancel()
+	if state, err := ReadState(ctx, l.client, l.owner, nil); err == nil {
+		if plan, err := newMarkerCleanupPlan(state, l.owner); err == nil {
+			_, _ = plan.Apply(ctx, l)
+		}
+	}
+}
+
 // Release leaves the lock to its timeout if result has a write that may yet succeed, or if the cluster does not answer.
 func (l *Lock) Release(ctx context.Context, result Result) {
 	if l.stopHeartbeat == nil {

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
+	"slices"
 	"strings"
 )
 
@@ -46,6 +47,26 @@ func (p *planner) markEnded(records ...Record) {
 	}
 }
 
+func (s *State) isMarkedEnded(record Record) bool {
+	return s.ownersByKey[newMarkerKey(record.owner, endedMarker, record.ID)] != ""
+}
+
+// newMarkerCleanupPlan releases the ended markers that a failed run of owner has left on records which it did not end.
+// A later revoke by hand would otherwise count as that run's.
+func newMarkerCleanupPlan(state *State, owner string) (*Plan, error) {
+	p, releases := newPlanner(state, nil, Options{Owner: owner}), map[ownerChange][]string{}
+	change := ownerChange{endedMarker, ""}
+	for _, records := range state.recordsByKey {
+		for _, record := range records {
+			if state.isMarkedEnded(record) {
+				releases[change] = append(releases[change], newMarkerKey(owner, endedMarker, record.ID))
+			}
+		}
+	}
+	p.addOwnerWrites(phaseRelease, releases)
+	return p.finishPlan()
+}
+
 func hashValidity(rule Item) string {
 	values := flattenSpec(rule.Spec)
 	return hashValues(values["not_before"], values["expires_at"], values["ttl"])
@@ -72,10 +93,14 @@ func (p *planner) planMarkers() {
 	if p.skipsLock = p.state.lacksClock() && p.onlyRemovesAccess(); p.skipsLock {
 		return
 	}
-	for _, records := range p.state.endedRecordsByKey {
+	// The marker of an undeclared record cannot wait, because the next run may declare its item again.
+	lacksEndedMarker := false
+	for key, records := range p.state.endedRecordsByKey {
 		for _, record := range records {
 			if record.isRevoked && !p.withheldRecordIDs[record.ID] {
 				p.markEnded(record)
+				lacksEndedMarker = lacksEndedMarker || !p.state.isMarkedEnded(record) &&
+					!slices.ContainsFunc(p.itemsByKey[key], record.hasSameContent)
 			}
 		}
 	}
@@ -89,7 +114,7 @@ func (p *planner) planMarkers() {
 		}
 	}
 	// A run without a difference writes no marker that can wait.
-	endedPrefix, isUrgent := newMarkerKey(p.Owner, endedMarker, ""), len(p.Changes) > 0
+	endedPrefix, isUrgent := newMarkerKey(p.Owner, endedMarker, ""), len(p.Changes) > 0 || lacksEndedMarker
 	claims, releases := map[ownerChange][]string{}, map[ownerChange][]string{}
 	for key, value := range p.markers {
 		if change := (ownerChange{p.state.ownersByKey[key], value}); change.previous != value {

@@ -86,11 +86,11 @@ func (p *planner) listSteps() []step {
 		[]phase{phaseDefine, phaseRedefine, phaseRedeny, phaseDeny, phaseGrant, phaseAddMember, phaseRevoke, phaseRemoveMember}, undeny...)...)
 	var access []step
 	switch {
-	case fitsAtomicBatch(writes) && !p.needsEntitlementsFirst && !p.skipsLock: // An atomic batch needs a clock too.
+	case fitsAtomicBatch(writes) && !p.needsEntitlementsFirst && !p.needsTermsBeforeWidening && !p.skipsLock: // An atomic batch needs a clock too.
 		access = append([]step{{writes, len(writes) > 1}}, p.separatePhases(phaseEntitle)...)
 	case p.hasWrites(phaseRedefine, phaseRedeny):
 		access = slices.Concat(p.separatePhases(phaseDefine, phaseDeny, phaseRemoveMember, phaseRevoke), p.orderDefinitions(),
-			p.separatePhases(phaseEntitle, phaseGrant, phaseAddMember), p.separatePhases(undeny...))
+			p.separatePhases(phaseGrant, phaseAddMember), p.separatePhases(undeny...))
 	default:
 		// A new grant must reach no removed member, and a new member no revoked grant. A decision uses a single grant,
 		// so a grant can be created before its predecessor is revoked, unless a definition changes between them.
@@ -102,11 +102,12 @@ func (p *planner) listSteps() []step {
 		p.separatePhases(phaseRenew, phaseAuthorize, phaseTransfer, phaseRemoveRole, phaseDelete, phaseRelease))
 }
 
-// orderDefinitions returns the steps of phaseRedefine and phaseRedeny. It adds an error if they have no safe order.
+// orderDefinitions returns the steps of phaseRedefine, phaseRedeny and phaseEntitle. It adds an error if they have no safe order.
 func (p *planner) orderDefinitions() []step {
 	writes := p.listWrites(phaseRedefine, phaseRedeny)
-	if fitsAtomicBatch(writes) {
-		return []step{{writes, len(writes) > 1}}
+	updates := step{writes: p.writesByPhase[phaseEntitle]}
+	if fitsAtomicBatch(writes) && !p.needsTermsBeforeWidening {
+		return []step{{writes, len(writes) > 1}, updates}
 	}
 	var removals []plannedWrite
 	writesByDirection := map[direction][]plannedWrite{}
@@ -124,8 +125,18 @@ func (p *planner) orderDefinitions() []step {
 			"that can both add and remove access, and one atomic batch has at most %d writes and %d KiB; apply the change in parts",
 			atomicWrites[0].change.Key, len(atomicWrites)-1, maxAtomicWriteCount, maxAtomicBytes>>10)
 	}
+	// An update can name a new condition, so that precedes it.
+	var earlyWrites, lateWrites []plannedWrite
+	for _, planned := range writesByDirection[widening] {
+		if p.needsTermsBeforeWidening && planned.write.GetPutCondition() == nil {
+			lateWrites = append(lateWrites, planned)
+		} else {
+			earlyWrites = append(earlyWrites, planned)
+		}
+	}
 	return []step{
-		{writes: removals}, {writes: writesByDirection[narrowing]}, {atomicWrites, len(atomicWrites) > 1}, {writes: writesByDirection[widening]},
+		{writes: removals}, {writes: writesByDirection[narrowing]}, {atomicWrites, len(atomicWrites) > 1},
+		{writes: earlyWrites}, updates, {writes: lateWrites},
 	}
 }
 

@@ -85,10 +85,14 @@ type planner struct {
 	// withheldRecordIDs has the revoked records whose items stay omitted.
 	withheldRecordIDs  map[string]bool
 	entitlementUpdates []entitlementUpdate
+	// revokedMarkers caches hasRevokedMarker.
+	revokedMarkers map[[2]string]bool
 	// deniedSets caches isNamedByDenyRule.
 	deniedSets map[string]bool
 	// needsEntitlementsFirst is true if an update of an entitlement must precede the new members of its groups.
 	needsEntitlementsFirst bool
+	// needsTermsBeforeWidening is true if an update of an entitlement must precede the definitions that add to its access.
+	needsTermsBeforeWidening bool
 }
 
 func newPlanner(state *State, items []Item, options Options) *planner {

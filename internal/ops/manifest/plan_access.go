@@ -156,6 +156,8 @@ func getGrantContent(item Item) string {
 	return fmt.Sprintf("%q", listDifferences(nil, flattenSpec(item.Spec), validityFields...))
 }
 
+func (i Item) hasSameContent(other Item) bool { return getGrantContent(i) == getGrantContent(other) }
+
 // planGrants takes the items and the records of one grantee and pattern. It revokes the records that match no item even without
 // Prune, because a change from "deploy" to "read" would otherwise leave "deploy" allowed.
 func (p *planner) planGrants(items []Item, records []Record) {

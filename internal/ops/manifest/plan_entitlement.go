@@ -49,11 +49,53 @@ func (p *planner) replaceEntitlement(change *Change, declared, present *pb.Entit
 	p.addEntitlementCreation(change, declared)
 }
 
+// revokeOutdatedEntitlement takes an omitted entitlement. If the present one has other terms, it must end,
+// because the rest of the plan may give it new requesters or actions.
+func (p *planner) revokeOutdatedEntitlement(item Item, records []Record) {
+	if p.Owner == "" || len(records) == 0 {
+		return
+	}
+	if slices.ContainsFunc(p.compareNamedItem(item, records[0]), func(difference Difference) bool { return difference.Field != "description" }) {
+		p.planDeletions(records)
+	}
+}
+
+// replaceUpdatedEntitlement only revokes the entitlement if a new one would lack its requesters or approvers, who may be dormant.
+func (p *planner) replaceUpdatedEntitlement(update entitlementUpdate) {
+	if item, isUsable := p.resolvePrincipals(update.change.item, nil); isUsable {
+		p.replaceEntitlement(update.change, item.Spec.(*pb.Entitlement), update.present)
+	} else {
+		p.addEntitlementRevocation(update.change, update.present)
+	}
+}
+
+// findWideningDefinitions reports whether an action set of entitlement gains an action, or a deny rule is relaxed.
+// lacksSafeOrder is true if such a set also widens a deny rule, or would be empty during the update of entitlement.
+func (p *planner) findWideningDefinitions(entitlement *pb.Entitlement) (exists, lacksSafeOrder bool) {
+	for _, planned := range p.listWrites(phaseRedefine, phaseRedeny) {
+		set := planned.write.GetPutActionSet()
+		if set != nil && planned.direction != narrowing && slices.Contains(entitlement.ActionSets, set.Name) {
+			addedActions := omitValues(set.Actions, p.state.listPresentActions([]string{set.Name}))
+			exists, lacksSafeOrder = true, lacksSafeOrder || planned.direction == mixed || len(addedActions) == len(set.Actions)
+		}
+		exists = exists || planned.write.GetPutDenyRule() != nil && planned.direction == widening
+	}
+	return exists, lacksSafeOrder
+}
+
 // planEntitlementUpdates must follow the planning of all items. It removes requesters before any write that could add to their access.
 func (p *planner) planEntitlementUpdates() {
 	canReachRequesters := p.hasWrites(phaseRedefine, phaseRedeny, phaseAddMember)
 	for _, update := range p.entitlementUpdates {
 		declared, present := update.declared, update.present
+		changesTerms := slices.ContainsFunc(update.change.Differences, func(difference Difference) bool {
+			return difference.Field != "description" && !strings.HasPrefix(difference.Field, "requesters.")
+		})
+		isWidened, lacksSafeOrder := p.findWideningDefinitions(present)
+		if changesTerms && lacksSafeOrder {
+			p.replaceUpdatedEntitlement(update)
+			continue
+		}
 		kept := intersectPrincipals(present.Requesters, declared.Requesters)
 		losesRequesters := entity.CountPrincipals(kept) < entity.CountPrincipals(present.Requesters)
 		if losesRequesters {
@@ -63,12 +105,7 @@ func (p *planner) planEntitlementUpdates() {
 		if losesRequesters && canReachRequesters {
 			narrowed := copyDeclaredFields(present)
 			if narrowed.Requesters = kept; ValidateItem(Item{Kind: Entitlement, Spec: narrowed}) != nil {
-				// No requester stays. As a new entitlement, it must not name a dormant approver.
-				if item, isUsable := p.resolvePrincipals(update.change.item, nil); isUsable {
-					p.replaceEntitlement(update.change, item.Spec.(*pb.Entitlement), present)
-				} else {
-					p.addEntitlementRevocation(update.change, present)
-				}
+				p.replaceUpdatedEntitlement(update) // No requester stays.
 				continue
 			}
 			narrowed.EntitlementId, narrowed.Revision = present.EntitlementId, present.Revision
@@ -76,9 +113,7 @@ func (p *planner) planEntitlementUpdates() {
 			declared.Revision++
 		}
 		p.addEntitlementUpdate(phaseEntitle, update.change, declared)
-		changesTerms := slices.ContainsFunc(update.change.Differences, func(difference Difference) bool {
-			return difference.Field != "description" && !strings.HasPrefix(difference.Field, "requesters.")
-		})
+		p.needsTermsBeforeWidening = p.needsTermsBeforeWidening || changesTerms && isWidened
 		if changesTerms && len(listStoredGroups(present)) > 0 && p.hasWrites(phaseAddMember) {
 			p.needsEntitlementsFirst = true
 		}

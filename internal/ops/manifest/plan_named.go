@@ -22,10 +22,17 @@ func (p *planner) planNamedItem(item Item, records []Record) {
 		present = records[0].Spec
 	}
 	item, isUsable := p.resolvePrincipals(item, present)
-	if !isUsable || item.Kind == Role && present == nil && p.withholdCreation(item) {
+	if !isUsable {
+		p.revokeOutdatedEntitlement(item, records)
+		return
+	}
+	condition, _ := present.(*pb.Condition)
+	if item.Kind == Role && present == nil && p.withholdCreation(item) || p.withholdDisabledCondition(item, condition) {
 		return
 	}
 	if item.Kind == DenyRule {
+		item.Spec = proto.Clone(item.Spec)
+		p.omitDeletedExceptions(item)
 		p.markDeclaredEnd(item)
 	}
 	if present == nil {

@@ -85,8 +85,7 @@ func (p *planner) planTransfers() {
 	for _, key := range slices.Sorted(maps.Keys(p.state.foreignRecordsByKey)) {
 		items := slices.DeleteFunc(slices.Clone(p.itemsByKey[key]), p.state.isExpired)
 		for _, record := range p.state.foreignRecordsByKey[key] {
-			hasSameContent := func(item Item) bool { return getGrantContent(item) == getGrantContent(record.Item) }
-			if len(items) == 0 || !isFormerOwner[record.owner] && !slices.ContainsFunc(items, hasSameContent) {
+			if len(items) == 0 || !isFormerOwner[record.owner] && !slices.ContainsFunc(items, record.hasSameContent) {
 				continue
 			}
 			reportedOwners[record.owner] = true

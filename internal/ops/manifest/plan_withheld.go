@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -42,7 +43,7 @@ func (i Item) ListSubjects() (subjects []string) {
 // acceptReuses decides which of the reused subjects the configuration means the present user of.
 func (p *planner) acceptReuses() {
 	for subject, index := range p.state.reuseIndexesBySubject {
-		key, value := newMarkerKey(p.Owner, reuseMarker, hashValues(subject)), strconv.FormatUint(index, 10)
+		key, value := p.getReuseKey(subject), strconv.FormatUint(index, 10)
 		if p.AcceptReusedNames || p.Options.AcceptedReuses[subject] == index || p.state.ownersByKey[key] == value {
 			p.Plan.AcceptedReuses[subject], p.markers[key] = index, value
 		}
@@ -70,9 +71,9 @@ func (p *planner) withholdFromSubject(item Item, name, subject string) (isWithhe
 // withholdCreation reports the omission of a role, a membership or a grant that the plan must not create.
 func (p *planner) withholdCreation(item Item) (isWithheld bool) {
 	subject := item.GetText("subject")
-	// The decision for the new user of a subject also covers the records that its former user lost.
-	isRevoked := (!p.AcceptReusedNames || p.Plan.AcceptedReuses[subject] == 0) && p.isRevokedByHand(item)
+	isRevoked := !p.isRestoredByReuse(item) && p.isRevokedByHand(item)
 	switch {
+	case p.withholdForDeletedGroup(item):
 	case p.state.isSuspended(subject):
 		p.addWarning(item, suspendedCause)
 	case len(p.state.recordsByKey[item.GetKey()]) == 0 && p.withholdFromSubject(item, item.GetKey(), subject):
@@ -85,6 +86,41 @@ func (p *planner) withholdCreation(item Item) (isWithheld bool) {
 	return true
 }
 
+// isRestoredByReuse reports whether this run is the first to accept the new user of the subject of item. That decision covers
+// the records that the former user lost, but none that was created after the reuse.
+func (p *planner) isRestoredByReuse(item Item) bool {
+	subject := item.GetText("subject")
+	index := p.Plan.AcceptedReuses[subject]
+	if !p.AcceptReusedNames || index == 0 || p.state.ownersByKey[p.getReuseKey(subject)] == strconv.FormatUint(index, 10) {
+		return false
+	}
+	record, isRevoked := p.findRevokedRecord(item, getGrantContent(item))
+	return !isRevoked || record.createdIndex < index
+}
+
+func (p *planner) getReuseKey(subject string) string {
+	return newMarkerKey(p.Owner, reuseMarker, hashValues(subject))
+}
+
+// inheritsRevocations reports whether the plan takes item over from other owners, and no equal record is in force.
+func (p *planner) inheritsRevocations(item Item) bool {
+	records := slices.Concat(p.state.recordsByKey[item.GetKey()], p.state.foreignRecordsByKey[item.GetKey()])
+	return p.TakeOwnership && !slices.ContainsFunc(records, func(record Record) bool { return record.hasSameContent(item) })
+}
+
+// hasRevokedMarker reports whether any owner has a revoked marker with name and value.
+func (p *planner) hasRevokedMarker(name, value string) bool {
+	if p.revokedMarkers == nil {
+		p.revokedMarkers = map[[2]string]bool{}
+		for key, marked := range p.state.ownersByKey {
+			if parts := strings.Fields(key); strings.HasPrefix(key, markerKeyPrefix) && len(parts) == 4 && parts[2] == revokedMarker {
+				p.revokedMarkers[[2]string{parts[3], marked}] = true
+			}
+		}
+	}
+	return p.revokedMarkers[[2]string{name, value}]
+}
+
 // isRevokedByHand reports whether anything but a plan has revoked the last record of item, and item has not changed since.
 // It then keeps a marker, because the cluster forgets the record after its end.
 func (p *planner) isRevokedByHand(item Item) bool {
@@ -92,10 +128,12 @@ func (p *planner) isRevokedByHand(item Item) bool {
 		return false
 	}
 	content, values := getGrantContent(item), flattenSpec(item.Spec)
-	key := newMarkerKey(p.Owner, revokedMarker, hashValues(content, values["not_before"], values["expires_at"]))
+	name := hashValues(content, values["not_before"], values["expires_at"])
+	key := newMarkerKey(p.Owner, revokedMarker, name)
 	// A ttl is omitted, because a new default_ttl is no decision about this item.
 	value := hashValues(values["reason"])
 	record, isRevoked := p.findRevokedRecord(item, content)
+	isRevoked = isRevoked || p.inheritsRevocations(item) && p.hasRevokedMarker(name, value)
 	if marked := p.state.ownersByKey[key]; marked != value && (marked != "" || !isRevoked) {
 		return false
 	}
@@ -106,7 +144,11 @@ func (p *planner) isRevokedByHand(item Item) bool {
 // findRevokedRecord returns the last ended record of item, if that was revoked, and neither by a plan nor with its group.
 func (p *planner) findRevokedRecord(item Item, content string) (_ Record, exists bool) {
 	declared := p.state.resolveValidity(item)
-	records := slices.DeleteFunc(slices.Clone(p.state.endedRecordsByKey[item.GetKey()]), func(record Record) bool {
+	records := slices.Clone(p.state.endedRecordsByKey[item.GetKey()])
+	if p.inheritsRevocations(item) {
+		records = append(records, p.state.foreignEndedRecordsByKey[item.GetKey()]...)
+	}
+	records = slices.DeleteFunc(records, func(record Record) bool {
 		return getGrantContent(record.Item) != content || declared.ttl == 0 && !record.getEnd().Equal(declared.end)
 	})
 	if len(records) == 0 {
@@ -117,7 +159,7 @@ func (p *planner) findRevokedRecord(item Item, content string) (_ Record, exists
 		groups := p.state.recordsByKey[newNamedKey(Group, name)]
 		return len(groups) == 0 || groups[0].Spec.(*pb.Group).CreatedIndex > last.createdIndex
 	})
-	if !last.isRevoked || hasLostGroup || p.state.ownersByKey[newMarkerKey(p.Owner, endedMarker, last.ID)] != "" {
+	if !last.isRevoked || hasLostGroup || p.state.isMarkedEnded(last) {
 		return Record{}, false
 	}
 	return last, true

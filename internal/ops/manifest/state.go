@@ -21,6 +21,9 @@ import (
 
 const pageSize = queries.MaxPageSize
 
+// deletedGroupSuffix follows the name of a deleted group in the record of a condition.
+const deletedGroupSuffix = " (deleted)"
+
 // Record is an object that the cluster has, in the form of its declaration.
 type Record struct {
 	Item
@@ -74,6 +77,8 @@ type State struct {
 	endedRecordsByKey map[string][]Record
 	// foreignRecordsByKey has the grants and memberships that other files have under the declared keys.
 	foreignRecordsByKey map[string][]Record
+	// foreignEndedRecordsByKey has those that were revoked or have expired.
+	foreignEndedRecordsByKey map[string][]Record
 	// foreignMembersByGroup has the memberships that others have added to the groups that the owner no longer declares.
 	foreignMembersByGroup map[string][]Item
 	// sharedSetKeys has the action sets that the owner no longer declares, and that others' records may name.
@@ -87,6 +92,7 @@ func newState() *State {
 		entitlementKeysByGroup: map[string][]string{}, unconfirmedSubjects: map[string]bool{}, reuseIndexesBySubject: map[string]uint64{},
 		provisionedKeys: map[string]bool{}, emptiedKeys: map[string]bool{}, endedRecordsByKey: map[string][]Record{},
 		foreignRecordsByKey: map[string][]Record{}, foreignMembersByGroup: map[string][]Item{}, sharedSetKeys: map[string]bool{},
+		foreignEndedRecordsByKey: map[string][]Record{},
 	}
 }
 
@@ -170,7 +176,7 @@ func ReadState(ctx context.Context, c *client.Client, owner string, items []Item
 	if err != nil {
 		return nil, err
 	}
-	r.state.separateEndedRecords()
+	r.state.separateEndedRecords(r.state.recordsByKey, r.state.endedRecordsByKey)
 	if err := r.readSubjects(ctx, items); err != nil {
 		return nil, err
 	}
@@ -178,17 +184,17 @@ func ReadState(ctx context.Context, c *client.Client, owner string, items []Item
 }
 
 // separateEndedRecords moves the revoked and the expired grants and memberships to endedRecordsByKey.
-func (s *State) separateEndedRecords() {
-	for key, records := range s.recordsByKey {
-		s.recordsByKey[key] = slices.DeleteFunc(records, func(record Record) bool {
+func (s *State) separateEndedRecords(recordsByKey, endedRecordsByKey map[string][]Record) {
+	for key, records := range recordsByKey {
+		recordsByKey[key] = slices.DeleteFunc(records, func(record Record) bool {
 			hasEnded := record.Kind.hasOwnerField() && (record.isRevoked || !record.getEnd().After(s.getTime()))
 			if hasEnded {
-				s.endedRecordsByKey[key] = append(s.endedRecordsByKey[key], record)
+				endedRecordsByKey[key] = append(endedRecordsByKey[key], record)
 			}
 			return hasEnded
 		})
-		if len(s.recordsByKey[key]) == 0 {
-			delete(s.recordsByKey, key)
+		if len(recordsByKey[key]) == 0 {
+			delete(recordsByKey, key)
 		}
 	}
 }
@@ -348,7 +354,7 @@ func (r *stateReader) readConditions(ctx context.Context, name string) error {
 		// The condition never holds until it is put again, so it must differ from every declaration.
 		for index, group := range stored.RequiredGroups {
 			if slices.Contains(stored.DeletedGroups, group) {
-				stored.RequiredGroups[index] += " (deleted)"
+				stored.RequiredGroups[index] += deletedGroupSuffix
 			}
 		}
 		r.state.addSpec(Condition, stored)

@@ -153,15 +153,19 @@ func (s *State) ReadForeignRecords(ctx context.Context, c *client.Client, owner 
 		}
 		switch spec := declared[0].Spec.(type) {
 		case *pb.AddMemberRequest:
-			request := &pb.ListMembershipsRequest{Group: spec.Group, Subject: spec.Subject, MemberGroup: spec.MemberGroup}
+			request := &pb.ListMembershipsRequest{Group: spec.Group, Subject: spec.Subject, MemberGroup: spec.MemberGroup, IncludeInactive: true}
 			if ValidateItem(declared[0]) == nil { // The trial names the line of an invalid item.
 				reads.Go(func() error { return ignoreNotFound(r.readMemberships(ctx, request, addRecord)) })
 			}
 		case *pb.GrantRequest:
+			request := newGrantFilter(spec)
+			request.IncludeInactive = true
 			if ValidateItem(declared[0]) == nil {
-				reads.Go(func() error { return ignoreNotFound(r.readGrants(ctx, newGrantFilter(spec), addRecord)) })
+				reads.Go(func() error { return ignoreNotFound(r.readGrants(ctx, request, addRecord)) })
 			}
 		}
 	}
-	return reads.Wait()
+	err := reads.Wait()
+	s.separateEndedRecords(s.foreignRecordsByKey, s.foreignEndedRecordsByKey)
+	return err
 }

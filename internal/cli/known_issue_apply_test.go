@@ -1,0 +1,70 @@
+package cli_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"polaris.example/grantd/internal/base/testutil"
+	"polaris.example/grantd/internal/ops/manifest"
+)
+
+// expectKnownIssue marks a test whose state hasIssue.
+func (f *applyFixture) expectKnownIssue(description string, hasIssue bool) {
+	f.Helper()
+	testutil.ExpectFailure(f.T, description, func() error { return map[bool]error{true: errors.New(description)}[hasIssue] })
+}
+
+func TestKnownIssueSetWithTheNameOfADeniedActionBlocksAFile(t *testing.T) {
+	f := newApplyFixture(t)
+	const content = fileHeader + "grants: [{subject: u0, actions: read, resource: a, ttl: 9d}]\n" +
+		"deny_rules: [{name: r, actions: read, resource: a}]"
+	f.applyFile(content, "")
+	f.applyFile("owner: other\naction_sets: [{name: read, actions: list}]", "")
+	testutil.RequireNoError(t, f.server.AdvanceTime(13*time.Hour))
+	_, err := f.planFile(content).Apply(t.Context(), f.server)
+	t.Log("the renewal of the rule: ", err)
+	testutil.RequireNoError(t, f.server.AdvanceTime(13*time.Hour))
+	f.expectKnownIssue("the deny rule has expired before the grant", f.listAllowedQueries() != 0)
+}
+
+func TestKnownIssueMovedDenyRulePrecedesTheStricterTermsOfAnEntitlement(t *testing.T) {
+	f := newApplyFixture(t)
+	const format = setEntitlementFormat + "deny_rules: [{name: r, resource: %s, actions: write}]"
+	previous, next := fmt.Sprintf(format, "write", "", "a"), fmt.Sprintf(format, "write", approvalTerms, "b")
+	f.expectKnownIssue("u0 can write without an approval", f.isAllowedAfterInterruption(previous, next, 1, "write"))
+}
+
+func TestKnownIssueKilledApplyHidesALaterRevokeByHand(t *testing.T) {
+	f := newApplyFixture(t)
+	content := formatTeamFile("x", "u0, u1", "a")
+	f.applyFile(content, "")
+	f.applyInSteps(formatTeamFile("x", "u1", "a"), 1)
+	f.runCommands("check u0 read a", "revoke-subject u0")
+	f.expectKnownIssue("the next run adds u0 again", len(f.planFile(content).Changes) > 0)
+}
+
+func TestKnownIssueFirstRunAfterAPruneWithoutAMarkerOmitsTheMember(t *testing.T) {
+	f := newApplyFixture(t)
+	content := formatTeamFile("x", "u0, u1", "a")
+	f.applyFile(content, "")
+	f.removeWithoutMarker()
+	f.expectKnownIssue("u0 counts as revoked by hand", len(f.planFile(content).Withheld) > 0)
+}
+
+func TestKnownIssueDelayedBatchFollowsTheTakeoverOfItsLock(t *testing.T) {
+	testutil.SkipInQuickSuite(t)
+	f := newApplyFixture(t)
+	f.applyFile(formatTeamFile("x", "u0", "a"), "")
+	ctx, cancel := context.WithCancel(t.Context())
+	lock := manifest.NewLock(f.connectAs(""), "x", func() {})
+	plan, err := lock.AcquireWithPlan(ctx, func() (*manifest.Plan, error) { return f.planFile(formatTeamFile("x", "u0, u1", "a")), nil })
+	cancel() // This ends the heartbeat, as a stalled connection does.
+	testutil.RequireNoError(t, err)
+	f.applyFile(formatTeamFile("x", "u0", "a", "b"), "--prune")
+	// The batch has passed the lock's check in the client before the stall, and arrives now.
+	_, err = plan.Apply(t.Context(), f.connectAs(""))
+	f.expectKnownIssue("the cluster accepts the batch of the former holder", err == nil)
+}
