@@ -31,6 +31,10 @@ type workspace struct {
 }
 
 func newWorkspace(t *testing.T) *workspace {
+	return newClusterWorkspace(t, harness.StartCluster(t, devcluster.Options{RoundTrips: harness.ShortRoundTrips}))
+}
+
+func newClusterWorkspace(t *testing.T, cluster *devcluster.Cluster) *workspace {
 	pluginDirectory := t.TempDir()
 	executable := filepath.Join(
 		pluginDirectory,
@@ -51,7 +55,7 @@ func newWorkspace(t *testing.T) *workspace {
 	}
 	example, err := os.ReadFile("../../docs/examples/payments.tf")
 	testutil.RequireNoError(t, err)
-	w := &workspace{t, t.TempDir(), string(example), harness.StartCluster(t, devcluster.Options{RoundTrips: harness.ShortRoundTrips}), nil}
+	w := &workspace{t, t.TempDir(), string(example), cluster, nil}
 	w.writeConfiguration()
 	w.runTofu(0, "init -plugin-dir "+pluginDirectory)
 	return w

@@ -147,6 +147,11 @@ func (s *State) IsEqualGrant(item Item, record Record) bool {
 	if getGrantContent(item) != getGrantContent(record.Item) || record.owner != "" && !IsTerraformLabel(record.owner) {
 		return false
 	}
+	// A renewal lengthens a record, so only a shorter one proves another ttl.
+	length := record.getEnd().Sub(record.Spec.(*pb.GrantRequest).GetNotBefore().AsTime())
+	if length < s.resolveValidity(item).ttl {
+		return false
+	}
 	differences, isRenewable := s.compareValidity(item, record)
 	return len(differences) == 0 || isRenewable && record.owner != "" && s.resolveValidity(item).ttl != 0
 }

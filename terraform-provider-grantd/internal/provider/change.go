@@ -71,7 +71,7 @@ func (r *itemResource) compareItem(ctx context.Context, declaration, prior tftyp
 		return c, err
 	}
 	// Adding a subject to the configuration is a decision for its present user.
-	accepted, priorSubjects := c.state.GetReuseIndexes(), c.prior.ListSubjects()
+	accepted, priorSubjects := c.state.GetReuseIndexes(), append(c.prior.ListSubjects(), memory.DeclaredSubjects...)
 	maps.DeleteFunc(accepted, func(subject string, index uint64) bool {
 		return memory.AcceptedReuses[subject] != index && slices.Contains(priorSubjects, subject)
 	})
@@ -111,7 +111,7 @@ func (r *itemResource) createItem(ctx context.Context, item manifest.Item, memor
 	if omissions := slices.Concat(plan.Warnings, plan.Withheld); len(omissions) > 0 {
 		return result, errors.New(omissions[0])
 	}
-	memory.AcceptedReuses = plan.AcceptedReuses
+	memory.AcceptedReuses, memory.DeclaredSubjects = plan.AcceptedReuses, item.ListSubjects()
 	return r.applyPlan(ctx, plan)
 }
 

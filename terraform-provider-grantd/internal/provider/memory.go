@@ -20,6 +20,8 @@ type resourceMemory struct {
 	// MembershipID is the only record that a membership stands for after its end.
 	MembershipID   string            `json:"membership_id,omitempty"`
 	AcceptedReuses map[string]uint64 `json:"accepted_reuses,omitempty"`
+	// DeclaredSubjects has the subjects of the last applied declaration. The state loses a withheld one when its attribute drifts.
+	DeclaredSubjects []string `json:"declared_subjects,omitempty"`
 }
 
 // privateState is the part of a type that the framework does not export.

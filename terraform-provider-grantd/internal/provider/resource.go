@@ -112,8 +112,10 @@ func (r *itemResource) Create(ctx context.Context, request resource.CreateReques
 			result, err = r.createItem(ctx, item, &memory)
 		}
 	}
-	// With an error and a state, Terraform marks the resource as tainted, and the next run revokes what has the label.
-	if r.reportError(&response.Diagnostics, "create", err) && (r.kind != manifest.Grant || !result.HasUnknownOutcome) {
+	// With an error and a state, Terraform marks the resource as tainted, and the next run ends what was created.
+	// That is not safe for the other kinds: the replacement of a deny rule would lift it, and that of a group would end its grants.
+	givesAccess := slices.Contains([]*manifest.Kind{manifest.Grant, manifest.Membership, manifest.Role, manifest.Entitlement}, r.kind)
+	if r.reportError(&response.Diagnostics, "create", err) && (!givesAccess || !result.HasUnknownOutcome) {
 		return
 	}
 	response.State.Raw = request.Plan.Raw
@@ -136,6 +138,9 @@ func (r *itemResource) Read(ctx context.Context, request resource.ReadRequest, r
 			response.State.RemoveResource(ctx)
 		}
 		return
+	}
+	if memory.DeclaredSubjects == nil { // The resource was imported, or created by version 0.5.0.
+		memory.DeclaredSubjects = c.item.ListSubjects()
 	}
 	id := memory.recordResult(c.item, manifest.Result{RecordID: record.ID}, "")
 	response.Diagnostics.Append(memory.saveMemory(ctx, response.Private)...)
@@ -177,6 +182,11 @@ func (r *itemResource) ModifyPlan(ctx context.Context, request resource.ModifyPl
 	if request.Plan.Raw.IsNull() && c.state != nil {
 		c.plan, err = manifest.NewDeletionPlan(c.state, c.item)
 	}
+	// A changed key forces a replacement, and Create accepts every reuse because it has no prior state.
+	if err == nil && !prior.IsNull() && c.prior.GetKey() != c.item.GetKey() && len(c.plan.Withheld) > 0 {
+		err = fmt.Errorf("%s. The change of a key attribute would give the new user that right; "+
+			"if you mean that, first apply -replace without this change", c.plan.Withheld[0])
+	}
 	if r.reportError(&response.Diagnostics, "plan", err) {
 		return
 	}
@@ -207,7 +217,7 @@ func (r *itemResource) Update(ctx context.Context, request resource.UpdateReques
 	if r.reportError(&response.Diagnostics, "update", err) {
 		return
 	}
-	memory.AcceptedReuses, response.State.Raw = plan.AcceptedReuses, request.Plan.Raw
+	memory.AcceptedReuses, memory.DeclaredSubjects, response.State.Raw = plan.AcceptedReuses, item.ListSubjects(), request.Plan.Raw
 	id := memory.recordResult(item, result, getID(request.State.Raw))
 	response.Diagnostics.Append(response.State.SetAttribute(ctx, path.Root(idAttribute), id)...)
 	response.Diagnostics.Append(memory.saveMemory(ctx, response.Private)...)

@@ -1,0 +1,75 @@
+//go:build integration
+
+package terraform
+
+import (
+	"errors"
+	"testing"
+
+	"polaris.example/grantd/internal/base/testutil"
+)
+
+func TestDestroyRemovesWhatACreationWithAnUnknownOutcomeLeft(t *testing.T) {
+	for name, testCase := range map[string]struct{ resource, listCommand string }{
+		"role":       {`resource "grantd_role" "r" {; role = "checker"; subject = "alice";};`, "role list"},
+		"membership": {`resource "grantd_membership" "m" {; group = "g"; subject = "alice"; ttl = "1d"; reason = "checker";};`, "group members g"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newServerWorkspace(t)
+			w.runCommand("group create g")
+			w.writeResources("%s", testCase.resource)
+			trigger := "checker" // Only the write contains it.
+			w.listener.trigger.Store(&trigger)
+			w.runTofu(exitError, "apply -auto-approve", "OUTCOME_UNKNOWN")
+			w.listener.trigger.Store(nil)
+			w.listener.dropsResponses.Store(false)
+			testutil.RequireEqual(t, "existence after the failure", w.listsAlice(testCase.listCommand), true)
+			w.runTofu(0, "destroy -auto-approve")
+			testutil.RequireEqual(t, "existence after the destroy", w.listsAlice(testCase.listCommand), false)
+		})
+	}
+}
+
+func TestGrantsThatDifferOnlyInTheirTTLCanCoexist(t *testing.T) {
+	w := newServerWorkspace(t)
+	const format = `resource "grantd_grant" "g" {; for_each = toset([%s]); subject = "u0"; resource = "a"; actions = ["read"]; ttl = each.key;};`
+	for _, durations := range []string{`"1h"`, `"1h", "90m"`, `"1h", "90m", "30d"`} {
+		w.writeResources(format, durations)
+		w.applyConfiguration("1 added")
+	}
+}
+
+func TestCorrectionOfDriftGivesNothingToTheNextUserOfASubject(t *testing.T) {
+	w := newServerWorkspace(t)
+	w.writeResources(`resource "grantd_group" "g" {; name = "g"; admins = { subjects = ["alice", "lead"] };};`)
+	w.applyAndReuseAlice()
+	w.runCommand("group add-admin g deputy")
+	w.runTofu(0, "apply -refresh-only -auto-approve")
+	w.applyConfiguration("1 changed")
+	testutil.RequireEqual(t, "alice is an administrator", w.listsAlice("group list"), false)
+	w.runTofu(0, "apply -auto-approve -replace=grantd_group.g")
+	testutil.RequireEqual(t, "alice is an administrator after -replace", w.listsAlice("group list"), true)
+}
+
+func TestChangedKeyGivesNothingToTheNextUserOfASubject(t *testing.T) {
+	w := newServerWorkspace(t)
+	const format = `resource "grantd_grant" "g" {; subject = %q; resource = %q; actions = ["read"]; ttl = "1d";};`
+	w.writeResources(format, "alice", "a")
+	w.applyAndReuseAlice()
+	w.writeResources(format, "alice", "b")
+	w.runTofu(exitError, "apply -auto-approve", "would give the new user")
+	testutil.RequireEqual(t, "alice has the grant", w.listsAlice("list --resource b"), false)
+	w.writeResources(format, "bob", "b")
+	w.applyConfiguration("1 added")
+}
+
+func TestKnownIssueRecreatedGroupGivesItsRightsToTheNextUserOfASubject(t *testing.T) {
+	w := newServerWorkspace(t)
+	w.writeResources(`resource "grantd_group" "g" {; name = "g"; admins = { subjects = ["alice", "lead"] };};`)
+	w.applyAndReuseAlice()
+	w.runCommand("group delete g")
+	w.runTofu(0, "apply -auto-approve")
+	testutil.ExpectFailure(t, "is an administrator", func() error {
+		return map[bool]error{true: errors.New("the new user is an administrator")}[w.listsAlice("group list")]
+	})
+}
