@@ -47,7 +47,8 @@ func TestDeletedGroupOfAnotherOwnerDoesNotBlockAFile(t *testing.T) {
 		"grant":      "- {group: o, actions: read, resource: b}",
 		"membership": "groups: [{name: g}]\nmemberships: [{group: g, member_group: o}, {group: o, subject: u2}]",
 		"condition":  "conditions: [{name: c, expression: 'true', required_groups: o}]",
-		"deny rule":  "- {subject: u0, actions: read, resource: b, ttl: 9d}\ndeny_rules: [{name: r, actions: read, resource: b, except_groups: o}]",
+		"deny rule": "- {subject: u0, actions: read, resource: b, ttl: 9d}\n" +
+			"deny_rules: [{name: r, actions: read, resource: b, except_groups: o}]",
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newApplyFixture(t)
@@ -101,11 +102,13 @@ func TestWiderDefinitionFollowsTheStricterTermsOfAnEntitlement(t *testing.T) {
 	const setRule = "deny_rules: [{name: r, resource: b, action_sets: s}]"
 	formatFile := func(actions, terms string) string { return fmt.Sprintf(setEntitlementFormat, actions, terms) }
 	for name, files := range map[string][2]string{
-		"wider set":     {formatFile("read", ""), formatFile("read, write", approvalTerms)},
-		"disjoint set":  {formatFile("read", ""), formatFile("write", approvalTerms)},
-		"narrower set":  {formatFile("read, write", approvalTerms), formatFile("read, list", "")},
-		"denied set":    {formatFile("read", "") + setRule, formatFile("read, write", approvalTerms) + setRule},
-		"narrower rule": {formatFile("write", "") + fmt.Sprintf(rule, "list, write"), formatFile("write", approvalTerms) + fmt.Sprintf(rule, "list")},
+		"wider set":    {formatFile("read", ""), formatFile("read, write", approvalTerms)},
+		"disjoint set": {formatFile("read", ""), formatFile("write", approvalTerms)},
+		"narrower set": {formatFile("read, write", approvalTerms), formatFile("read, list", "")},
+		"denied set":   {formatFile("read", "") + setRule, formatFile("read, write", approvalTerms) + setRule},
+		"narrower rule": {
+			formatFile("write", "") + fmt.Sprintf(rule, "list, write"), formatFile("write", approvalTerms) + fmt.Sprintf(rule, "list"),
+		},
 	} {
 		for stepCount := range 4 {
 			t.Run(fmt.Sprint(name, " after ", stepCount), func(t *testing.T) {

@@ -11,8 +11,10 @@ import (
 
 func TestDestroyRemovesWhatACreationWithAnUnknownOutcomeLeft(t *testing.T) {
 	for name, testCase := range map[string]struct{ resource, listCommand string }{
-		"role":       {`resource "grantd_role" "r" {; role = "checker"; subject = "alice";};`, "role list"},
-		"membership": {`resource "grantd_membership" "m" {; group = "g"; subject = "alice"; ttl = "1d"; reason = "checker";};`, "group members g"},
+		"role": {`resource "grantd_role" "r" {; role = "checker"; subject = "alice";};`, "role list"},
+		"membership": {
+			`resource "grantd_membership" "m" {; group = "g"; subject = "alice"; ttl = "1d"; reason = "checker";};`, "group members g",
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newServerWorkspace(t)
@@ -32,7 +34,8 @@ func TestDestroyRemovesWhatACreationWithAnUnknownOutcomeLeft(t *testing.T) {
 
 func TestGrantsThatDifferOnlyInTheirTTLCanCoexist(t *testing.T) {
 	w := newServerWorkspace(t)
-	const format = `resource "grantd_grant" "g" {; for_each = toset([%s]); subject = "u0"; resource = "a"; actions = ["read"]; ttl = each.key;};`
+	const format = `resource "grantd_grant" "g" {; for_each = toset([%s]); ` +
+		`subject = "u0"; resource = "a"; actions = ["read"]; ttl = each.key;};`
 	for _, durations := range []string{`"1h"`, `"1h", "90m"`, `"1h", "90m", "30d"`} {
 		w.writeResources(format, durations)
 		w.applyConfiguration("1 added")

@@ -116,7 +116,8 @@ func (w *serverWorkspace) applyAndReuseAlice() {
 	w.Helper()
 	w.provisionAlice("first")
 	w.applyConfiguration()
-	w.provision(&pb.Write{Operation: &pb.Write_Deprovision{Deprovision: &pb.DeprovisionRequest{Kind: pb.DirectoryEntry_USER, EntryId: "first"}}})
+	request := &pb.DeprovisionRequest{Kind: pb.DirectoryEntry_USER, EntryId: "first"}
+	w.provision(&pb.Write{Operation: &pb.Write_Deprovision{Deprovision: request}})
 	w.provisionAlice("second")
 }
 

@@ -85,8 +85,8 @@ func (p *planner) listSteps() []step {
 	writes := p.listWrites(append(
 		[]phase{phaseDefine, phaseRedefine, phaseRedeny, phaseDeny, phaseGrant, phaseAddMember, phaseRevoke, phaseRemoveMember}, undeny...)...)
 	var access []step
-	switch {
-	case fitsAtomicBatch(writes) && !p.needsEntitlementsFirst && !p.needsTermsBeforeWidening && !p.skipsLock: // An atomic batch needs a clock too.
+	switch needsSteps := p.needsEntitlementsFirst || p.needsTermsBeforeWidening; {
+	case fitsAtomicBatch(writes) && !needsSteps && !p.skipsLock: // An atomic batch needs a clock too.
 		access = append([]step{{writes, len(writes) > 1}}, p.separatePhases(phaseEntitle)...)
 	case p.hasWrites(phaseRedefine, phaseRedeny):
 		access = slices.Concat(p.separatePhases(phaseDefine, phaseDeny, phaseRemoveMember, phaseRevoke), p.orderDefinitions(),

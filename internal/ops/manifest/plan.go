@@ -122,7 +122,7 @@ func NewPlan(state *State, items []Item, options Options) (*Plan, error) {
 		p.planUndeclared()
 		p.planTransfers()
 	}
-	p.planEntitlementUpdates()
+	entitlementUpdater{p}.planEntitlementUpdates()
 	if p.Owner != "" {
 		p.planOwners()
 		p.planMarkers()
@@ -184,7 +184,7 @@ func (p *planner) omitItem(item Item) bool {
 	case p.state.isExpired(item):
 		p.addWarning(item, "its end has passed")
 	case item.Kind.hasOwnerField() && p.state.isSuspended(item.GetText("subject")):
-		p.isRevokedByHand(item) // Its marker keeps the item omitted after a reinstatement.
+		revocationFinder{p}.isRevokedByHand(item) // Its marker keeps the item omitted after a reinstatement.
 		p.addWarning(item, suspendedCause)
 	default:
 		return false

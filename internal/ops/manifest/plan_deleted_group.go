@@ -7,10 +7,11 @@ import (
 	pb "polaris.example/grantd/api/grantdv1"
 )
 
-// This file keeps a group that another owner or SCIM has deleted from blocking the other changes of a file.
+// deletedGroupFilter keeps a group that another owner or SCIM has deleted from blocking the other changes of a file.
+type deletedGroupFilter struct{ *planner }
 
 // isDeletedGroup reports whether the group name was deleted, and the file does not create it again.
-func (p *planner) isDeletedGroup(name string) bool {
+func (p deletedGroupFilter) isDeletedGroup(name string) bool {
 	key := newNamedKey(Group, name)
 	return p.Owner != "" && p.state.deletedKeys[key] && len(p.itemsByKey[key]) == 0 && len(p.state.recordsByKey[key]) == 0
 }
@@ -20,7 +21,7 @@ func formatDeletedGroupCause(name string) string {
 }
 
 // withholdForDeletedGroup reports the omission of item if it names a deleted group.
-func (p *planner) withholdForDeletedGroup(item Item) (isWithheld bool) {
+func (p deletedGroupFilter) withholdForDeletedGroup(item Item) (isWithheld bool) {
 	groups := listNamedGroups(item)
 	index := slices.IndexFunc(groups, p.isDeletedGroup)
 	if index >= 0 {
@@ -30,13 +31,13 @@ func (p *planner) withholdForDeletedGroup(item Item) (isWithheld bool) {
 }
 
 // withholdDisabledCondition omits item only if present requires a deleted group too, and thus never holds. present may be nil.
-func (p *planner) withholdDisabledCondition(item Item, present *pb.Condition) (isWithheld bool) {
+func (p deletedGroupFilter) withholdDisabledCondition(item Item, present *pb.Condition) (isWithheld bool) {
 	isDeleted := func(group string) bool { return strings.HasSuffix(group, deletedGroupSuffix) }
 	return slices.ContainsFunc(present.GetRequiredGroups(), isDeleted) && p.withholdForDeletedGroup(item)
 }
 
 // omitDeletedExceptions removes the deleted groups from the exceptions of rule, so that the rule can be renewed. It changes rule.Spec.
-func (p *planner) omitDeletedExceptions(rule Item) {
+func (p deletedGroupFilter) omitDeletedExceptions(rule Item) {
 	spec := rule.Spec.(*pb.PutDenyRuleRequest)
 	spec.ExceptGroups = slices.DeleteFunc(spec.ExceptGroups, func(name string) bool {
 		isDeleted := p.isDeletedGroup(name)

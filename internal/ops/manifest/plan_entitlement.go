@@ -55,13 +55,17 @@ func (p *planner) revokeOutdatedEntitlement(item Item, records []Record) {
 	if p.Owner == "" || len(records) == 0 {
 		return
 	}
-	if slices.ContainsFunc(p.compareNamedItem(item, records[0]), func(difference Difference) bool { return difference.Field != "description" }) {
+	differences := p.compareNamedItem(item, records[0])
+	if slices.ContainsFunc(differences, func(difference Difference) bool { return difference.Field != "description" }) {
 		p.planDeletions(records)
 	}
 }
 
+// entitlementUpdater orders the updates of entitlements against the rest of a plan.
+type entitlementUpdater struct{ *planner }
+
 // replaceUpdatedEntitlement only revokes the entitlement if a new one would lack its requesters or approvers, who may be dormant.
-func (p *planner) replaceUpdatedEntitlement(update entitlementUpdate) {
+func (p entitlementUpdater) replaceUpdatedEntitlement(update entitlementUpdate) {
 	if item, isUsable := p.resolvePrincipals(update.change.item, nil); isUsable {
 		p.replaceEntitlement(update.change, item.Spec.(*pb.Entitlement), update.present)
 	} else {
@@ -71,7 +75,7 @@ func (p *planner) replaceUpdatedEntitlement(update entitlementUpdate) {
 
 // findWideningDefinitions reports whether an action set of entitlement gains an action, or a deny rule is relaxed.
 // lacksSafeOrder is true if such a set also widens a deny rule, or would be empty during the update of entitlement.
-func (p *planner) findWideningDefinitions(entitlement *pb.Entitlement) (exists, lacksSafeOrder bool) {
+func (p entitlementUpdater) findWideningDefinitions(entitlement *pb.Entitlement) (exists, lacksSafeOrder bool) {
 	for _, planned := range p.listWrites(phaseRedefine, phaseRedeny) {
 		set := planned.write.GetPutActionSet()
 		if set != nil && planned.direction != narrowing && slices.Contains(entitlement.ActionSets, set.Name) {
@@ -84,7 +88,7 @@ func (p *planner) findWideningDefinitions(entitlement *pb.Entitlement) (exists, 
 }
 
 // planEntitlementUpdates must follow the planning of all items. It removes requesters before any write that could add to their access.
-func (p *planner) planEntitlementUpdates() {
+func (p entitlementUpdater) planEntitlementUpdates() {
 	canReachRequesters := p.hasWrites(phaseRedefine, phaseRedeny, phaseAddMember)
 	for _, update := range p.entitlementUpdates {
 		declared, present := update.declared, update.present
@@ -144,7 +148,7 @@ func (p *planner) addEntitlementCreation(change *Change, declared *pb.Entitlemen
 	p.addWrite(phaseAuthorize, change, &pb.Write{Operation: &pb.Write_CreateEntitlement{CreateEntitlement: request}})
 }
 
-func (p *planner) addEntitlementUpdate(target phase, change *Change, updated *pb.Entitlement) {
+func (p entitlementUpdater) addEntitlementUpdate(target phase, change *Change, updated *pb.Entitlement) {
 	request := &pb.UpdateEntitlementRequest{Entitlement: updated}
 	p.addWrite(target, change, &pb.Write{Operation: &pb.Write_UpdateEntitlement{UpdateEntitlement: request}})
 }

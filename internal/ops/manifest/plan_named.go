@@ -27,12 +27,13 @@ func (p *planner) planNamedItem(item Item, records []Record) {
 		return
 	}
 	condition, _ := present.(*pb.Condition)
-	if item.Kind == Role && present == nil && p.withholdCreation(item) || p.withholdDisabledCondition(item, condition) {
+	filter := deletedGroupFilter{p}
+	if item.Kind == Role && present == nil && p.withholdCreation(item) || filter.withholdDisabledCondition(item, condition) {
 		return
 	}
 	if item.Kind == DenyRule {
 		item.Spec = proto.Clone(item.Spec)
-		p.omitDeletedExceptions(item)
+		filter.omitDeletedExceptions(item)
 		p.markDeclaredEnd(item)
 	}
 	if present == nil {

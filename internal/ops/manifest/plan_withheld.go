@@ -71,9 +71,10 @@ func (p *planner) withholdFromSubject(item Item, name, subject string) (isWithhe
 // withholdCreation reports the omission of a role, a membership or a grant that the plan must not create.
 func (p *planner) withholdCreation(item Item) (isWithheld bool) {
 	subject := item.GetText("subject")
-	isRevoked := !p.isRestoredByReuse(item) && p.isRevokedByHand(item)
+	finder := revocationFinder{p}
+	isRevoked := !finder.isRestoredByReuse(item) && finder.isRevokedByHand(item)
 	switch {
-	case p.withholdForDeletedGroup(item):
+	case deletedGroupFilter{p}.withholdForDeletedGroup(item):
 	case p.state.isSuspended(subject):
 		p.addWarning(item, suspendedCause)
 	case len(p.state.recordsByKey[item.GetKey()]) == 0 && p.withholdFromSubject(item, item.GetKey(), subject):
@@ -86,9 +87,12 @@ func (p *planner) withholdCreation(item Item) (isWithheld bool) {
 	return true
 }
 
+// revocationFinder decides which declared grants and memberships were revoked by hand.
+type revocationFinder struct{ *planner }
+
 // isRestoredByReuse reports whether this run is the first to accept the new user of the subject of item. That decision covers
 // the records that the former user lost, but none that was created after the reuse.
-func (p *planner) isRestoredByReuse(item Item) bool {
+func (p revocationFinder) isRestoredByReuse(item Item) bool {
 	subject := item.GetText("subject")
 	index := p.Plan.AcceptedReuses[subject]
 	if !p.AcceptReusedNames || index == 0 || p.state.ownersByKey[p.getReuseKey(subject)] == strconv.FormatUint(index, 10) {
@@ -103,13 +107,13 @@ func (p *planner) getReuseKey(subject string) string {
 }
 
 // inheritsRevocations reports whether the plan takes item over from other owners, and no equal record is in force.
-func (p *planner) inheritsRevocations(item Item) bool {
+func (p revocationFinder) inheritsRevocations(item Item) bool {
 	records := slices.Concat(p.state.recordsByKey[item.GetKey()], p.state.foreignRecordsByKey[item.GetKey()])
 	return p.TakeOwnership && !slices.ContainsFunc(records, func(record Record) bool { return record.hasSameContent(item) })
 }
 
 // hasRevokedMarker reports whether any owner has a revoked marker with name and value.
-func (p *planner) hasRevokedMarker(name, value string) bool {
+func (p revocationFinder) hasRevokedMarker(name, value string) bool {
 	if p.revokedMarkers == nil {
 		p.revokedMarkers = map[[2]string]bool{}
 		for key, marked := range p.state.ownersByKey {
@@ -123,7 +127,7 @@ func (p *planner) hasRevokedMarker(name, value string) bool {
 
 // isRevokedByHand reports whether anything but a plan has revoked the last record of item, and item has not changed since.
 // It then keeps a marker, because the cluster forgets the record after its end.
-func (p *planner) isRevokedByHand(item Item) bool {
+func (p revocationFinder) isRevokedByHand(item Item) bool {
 	if !item.Kind.hasOwnerField() || p.Owner == "" || p.RestoreRevoked && !p.state.isSuspended(item.GetText("subject")) {
 		return false
 	}
@@ -142,7 +146,7 @@ func (p *planner) isRevokedByHand(item Item) bool {
 }
 
 // findRevokedRecord returns the last ended record of item, if that was revoked, and neither by a plan nor with its group.
-func (p *planner) findRevokedRecord(item Item, content string) (_ Record, exists bool) {
+func (p revocationFinder) findRevokedRecord(item Item, content string) (_ Record, exists bool) {
 	declared := p.state.resolveValidity(item)
 	records := slices.Clone(p.state.endedRecordsByKey[item.GetKey()])
 	if p.inheritsRevocations(item) {
