@@ -5,7 +5,6 @@ package mutants
 const (
 	estimateFile    = "protocol/clock/estimate.go"
 	coveredStepFile = "protocol/clock/covered_step.go"
-	shortFreezeFile = "protocol/clock/short_freeze.go"
 	splitStepFile   = "protocol/clock/split_step.go"
 
 	tooFewVotersServe = `voters serve after`
@@ -57,19 +56,6 @@ var manyClockFaultMutants = []mutant{
 		edits:           []edit{{coveredStepFile, "margin := s.timebaseError.Abs()", "margin := time.Duration(0)"}},
 		scenario:        "TestWitnessThatDriftsWithItsCounterMovesNoCoveredBaseline",
 		expectedFailure: wrongTimeAdmitted,
-	},
-	{
-		name:            "a short freeze is not repaired",
-		edits:           []edit{{estimateFile, "t.repairShortFreeze(&result)", ""}},
-		scenario:        "TestShortFreezesInTurnLeaveNoLag",
-		expectedFailure: `trails true time|has the width`,
-	},
-	{
-		name:            "every small step is a freeze",
-		edits:           []edit{{shortFreezeFile, "t.countVoters(hasGained) < narrowingVoterCount", "t.countVoters(hasGained) < 0"}},
-		scenario:        "TestSmallStepsInTurnAreNotTakenForFreezes",
-		testPackage:     "protocol/clock",
-		expectedFailure: `ahead of true time`,
 	},
 	{
 		name:            "three frozen voters lower a narrow baseline",

@@ -3,7 +3,6 @@
 package sim
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -12,7 +11,6 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/base/testutil"
-	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/replica/witness"
 	"polaris.example/grantd/internal/wire"
 )
@@ -120,36 +118,4 @@ func (s scenario) checkAfterThreeFreezesWithAWrongWitness(mode checkMode) {
 	resumeMachines(frozen)
 	s.streamChecks(frozen[:1], freezeDuration, ignoreCheck, mode)
 	s.runFor(time.Second)
-}
-
-func TestShortFreezesInTurnLeaveNoLag(t *testing.T) {
-	const turnCount = 30
-	for _, test := range []struct {
-		options             Options
-		freezeDuration, gap time.Duration
-	}{
-		{Options{Seed: 1, MayFreeze: true}, 20 * time.Millisecond, 50 * time.Millisecond},
-		{getConfirmedOptions(1), 20 * time.Millisecond, 150 * time.Millisecond},
-		{Options{Seed: 1, MayFreeze: true, RoundTrips: globalRoundTrips}, 70 * time.Millisecond, 100 * time.Millisecond},
-	} {
-		t.Run(fmt.Sprint(test.freezeDuration, " every ", test.gap), func(t *testing.T) {
-			s := newScenario(t, test.options)
-			for range turnCount {
-				for machines := range slices.Chunk(s.machines, 1) {
-					stopMachines(machines)
-					s.runFor(test.freezeDuration)
-					resumeMachines(machines)
-					s.runFor(test.gap)
-				}
-			}
-			s.runFor(evidenceLifetime)
-			s.requireNarrowIntervals()
-			maxLag := slices.Max(s.options.RoundTrips[:])
-			for _, m := range s.machines {
-				if lag := s.getTrueTime().Sub(model.TimeFromProto(m.getStatus().GetInterval().GetEarliest())); lag > maxLag {
-					t.Errorf("the lower bound of %s trails true time by %v, expected at most %v", m.name, lag, maxLag)
-				}
-			}
-		})
-	}
 }

@@ -11,7 +11,7 @@ import (
 // against a step of many witnesses at once, such as a bad upstream server causes.
 //
 // The invariant: no witness moves a baseline, and every decision interval overlaps or covers it. Witnesses
-// only narrow it. It moves by an admin's acceptance (acceptance.go), or by other voters' timebases (voter_baselines.go, short_freeze.go).
+// only narrow it. It moves by an admin's acceptance (acceptance.go), or by other voters' timebases (voter_baselines.go).
 
 // maxCoveredWidth bounds a decision interval that covers a step. The drift bound doubles a step before the baseline reaches it.
 const maxCoveredWidth = 2 * (maxForwardStep + maxBackwardStep)

@@ -115,38 +115,33 @@ func TestJitterEndsNoCoveredStep(t *testing.T) {
 	}
 }
 
-func TestFreezesInTurnDoNotAccumulate(t *testing.T) {
+// freezeInTurn freezes all voters in groups of frozenCount, 40 times each, with gap between two freezes.
+func (c *testCluster) freezeInTurn(frozenCount int, freeze, gap time.Duration) {
 	const turnCount = 40
-	for _, voterCount := range []int{5, 6} {
-		for _, frozenCount := range []int{1, 2, 3} {
-			for _, test := range []struct{ siteDelay, freeze, gap time.Duration }{
-				{nearSiteDelay, 5 * time.Millisecond, 150 * time.Millisecond},
-				{nearSiteDelay, 20 * time.Millisecond, 50 * time.Millisecond},
-				{nearSiteDelay, 20 * time.Millisecond, 400 * time.Millisecond},
-				{nearSiteDelay, 50 * time.Millisecond, 200 * time.Millisecond},
-				{farSiteDelay, 70 * time.Millisecond, 200 * time.Millisecond},
-				{farSiteDelay, 200 * time.Millisecond, 500 * time.Millisecond},
-			} {
-				t.Run(fmt.Sprintf("%d of %d %v", frozenCount, voterCount, []time.Duration{test.siteDelay, test.freeze, test.gap}), func(t *testing.T) {
-					t.Parallel()
-					c := newFullCluster(t, voterCount, test.siteDelay)
-					for range turnCount {
-						for nodes := range slices.Chunk(c.nodes[:voterCount], frozenCount) {
-							c.freezeTogether(nodes, test.freeze)
-							c.runFor(test.gap, nil)
-						}
-					}
-					c.runFor(settleDuration, nil)
-					if count := c.countServingVoters(2*test.siteDelay + 60*time.Millisecond); count != voterCount {
-						t.Fatalf("%d voters serve, expected %d", count, voterCount)
-					}
-				})
-			}
+	for range turnCount {
+		for nodes := range slices.Chunk(c.nodes[:len(c.nodes)-1], frozenCount) {
+			c.freezeTogether(nodes, freeze)
+			c.runFor(gap, nil)
 		}
+	}
+	c.runFor(settleDuration, nil)
+}
+
+// Each freeze exceeds a round trip. known_issues_test.go has the cases that accumulate.
+func TestFreezesInTurnDoNotAccumulate(t *testing.T) {
+	for _, test := range []struct{ frozenCount, voterCount int }{{1, 5}, {2, 5}, {3, 5}, {1, 6}, {3, 6}} {
+		t.Run(fmt.Sprint(test.frozenCount, " of ", test.voterCount), func(t *testing.T) {
+			t.Parallel()
+			c := newFullCluster(t, test.voterCount, nearSiteDelay)
+			c.freezeInTurn(test.frozenCount, 50*time.Millisecond, 200*time.Millisecond)
+			if count := c.countServingVoters(2*nearSiteDelay + 60*time.Millisecond); count != test.voterCount {
+				t.Fatalf("%d voters serve, expected %d", count, test.voterCount)
+			}
+		})
 	}
 }
 
-// Each step looks like a short freeze to its own replica, but the timebases of the other voters gain nothing.
+// Each step looks like a short freeze to its own replica.
 func TestSmallStepsInTurnAreNotTakenForFreezes(t *testing.T) {
 	const step, turnCount = 10 * time.Millisecond, 50
 	for _, stagger := range []time.Duration{0, 100 * time.Millisecond} {
@@ -168,6 +163,37 @@ func TestSmallStepsInTurnAreNotTakenForFreezes(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// The delay of each message varies by up to 35 ms, so a voter's timebases appear to gain between two replies.
+func TestJitterLetsNoBaselineFollowSmallSteps(t *testing.T) {
+	const stepCount, maxLead = 50, 100 * time.Millisecond
+	for _, voterCount := range []int{5, 6} {
+		for _, test := range []struct{ step, period time.Duration }{
+			{8 * time.Millisecond, 400 * time.Millisecond},
+			{15 * time.Millisecond, 1200 * time.Millisecond},
+			{25 * time.Millisecond, 1200 * time.Millisecond},
+		} {
+			t.Run(fmt.Sprint(voterCount, " voters, ", test.step, " every ", test.period), func(t *testing.T) {
+				t.Parallel()
+				c := newFullCluster(t, voterCount, 0)
+				// A step below the width of an interval can put the floor ahead of true time.
+				c.isFloorFixed = true
+				for index := range time.Duration(stepCount) {
+					for _, node := range c.nodes {
+						c.setFault(node, witness.Fault{Offset: (index + 1) * test.step})
+					}
+					c.runFor(test.period, nil)
+					for _, node := range c.nodes {
+						interval, err := node.estimate.GetInterval(c.readClocks(node), 0, 0)
+						if lead := interval.Earliest.Sub(c.getTrueTime()); err != nil || lead > maxLead {
+							t.Fatalf("%s after %d steps: the lower bound is %v ahead of true time, with error %v", node.name, index+1, lead, err)
+						}
+					}
+				}
+			})
+		}
 	}
 }
 

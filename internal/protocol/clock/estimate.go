@@ -111,7 +111,6 @@ func (t *Tracker) GetEstimate(now Reading, floor model.Time) *Estimate {
 		}
 	}
 	t.narrowBaseline(&result)
-	t.repairShortFreeze(&result)
 	if !result.hasStep && result.hull == result.witnessed {
 		result.retained = t.findUpperBound(&result)
 	}

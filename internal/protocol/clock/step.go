@@ -41,7 +41,7 @@ func checkStep(interval, expected model.Interval) *apierror.Error {
 // checkCorrection returns nil if a refused step has been undone. The drift
 // bound widens the baseline expected until it reaches any step, which is no correction.
 func (r stepRefusal) checkCorrection(interval, expected model.Interval, now Reading) *apierror.Error {
-	center := getCenter(expected)
+	center := expected.Earliest.Add(expected.GetWidth() / 2)
 	offset := getOffset(interval, model.Interval{Earliest: center, Latest: center})
 	switch {
 	case !r.isActive,

@@ -60,9 +60,6 @@ type source struct {
 	isProvisional bool
 	// These describe the latest reply, even if it came too late to count.
 	hasEvidence, lacksBaseline bool
-	// progress is from the last reply with evidence and a baseline, and gain is by how much it has exceeded the local timebases.
-	progress voterProgress
-	gain     timeGain
 }
 
 // Tracker holds the latest evidence of each witness. It is not safe for concurrent use.
@@ -74,8 +71,6 @@ type Tracker struct {
 	// localError says why local.latest is empty; nil otherwise.
 	localError *apierror.Error
 	probe      probe
-	// witnessJump is by how much the local witness has recently advanced more than both local timebases (short_freeze.go).
-	witnessJump timeGain
 	// lastAnswer is the local witness's last authentic answer, even if its time was rejected.
 	lastAnswer *wire.Observation
 	// A local observation must continue baseline, unless it overlaps acceptance.
@@ -94,15 +89,13 @@ type Tracker struct {
 	hasIsolatedStep bool
 	// hasDiscardedBaseline keeps the rebooted voters from taking provisional baselines again in turn.
 	hasDiscardedBaseline bool
-	// narrowedWidth is the width of baseline when the witnesses last agreed with it, plus what repairShortFreeze has added.
+	// narrowedWidth is the width of baseline when the witnesses last agreed with it.
 	narrowedWidth time.Duration
 	// tickedTime is an earlier lower bound of baseline, advanced by the ticks since.
 	tickedTime model.Time
 	// timebaseError is the difference between the timebases' progress from the previous answer to that at answeredAt.
 	timebaseError time.Duration
 	answeredAt    Reading
-	// requestedAt is when lastAnswer was requested.
-	requestedAt Reading
 	// replacement is a voter's baseline that admitted the forward step that the local witness still shows.
 	replacement baseline
 	freeze      freezeDetector
@@ -219,9 +212,8 @@ func (t *Tracker) admitLocal(poll Poll, floor model.Time) (sample, *apierror.Err
 	if host, counter := poll.ReceivedAt.getElapsed(t.answeredAt); t.lastAnswer != nil {
 		t.timebaseError = (host - counter).Abs()
 		t.coveredStep.addTimebaseError(host, counter)
-		t.witnessJump.addWitnessJump(t.lastAnswer, t.requestedAt, result)
 	}
-	t.requestedAt, t.answeredAt = poll.SentAt, poll.ReceivedAt
+	t.answeredAt = poll.ReceivedAt
 	if err := t.recordAnswer(observation); err != nil {
 		return sample{}, err
 	}
@@ -307,7 +299,6 @@ func (t *Tracker) ObserveRemote(node string, signed *wire.Evidence, round uint64
 	origin.latest, origin.round = next, round
 	origin.hasStep, origin.inheritedAge = hasStep, next.maxAge-reportedAge
 	origin.updateRetained()
-	origin.observeProgress(roundSentAt, now)
 }
 
 // GetLocalEvidence returns the evidence for a lease reply, or nil unless it is accepted and live.

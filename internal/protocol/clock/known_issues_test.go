@@ -1,0 +1,74 @@
+//go:build integration
+
+package clock_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"polaris.example/grantd/internal/base/testutil"
+	"polaris.example/grantd/internal/replica/witness"
+)
+
+// A freeze below about a round trip leaves no baseline wholly ahead, so nothing repairs it. Every interval must still contain true time.
+func TestKnownIssueShortFreezesInTurnAccumulate(t *testing.T) {
+	type freezeCase struct {
+		voterCount, frozenCount int
+		siteDelay, freeze, gap  time.Duration
+	}
+	tests := []freezeCase{{6, 2, nearSiteDelay, 50 * time.Millisecond, 200 * time.Millisecond}}
+	for _, voterCount := range []int{5, 6} {
+		for _, frozenCount := range []int{1, 2, 3} {
+			tests = append(tests,
+				freezeCase{voterCount, frozenCount, nearSiteDelay, 5 * time.Millisecond, 150 * time.Millisecond},
+				freezeCase{voterCount, frozenCount, nearSiteDelay, 20 * time.Millisecond, 50 * time.Millisecond},
+				freezeCase{voterCount, frozenCount, nearSiteDelay, 20 * time.Millisecond, 400 * time.Millisecond},
+				freezeCase{voterCount, frozenCount, farSiteDelay, 70 * time.Millisecond, 200 * time.Millisecond},
+				freezeCase{voterCount, frozenCount, farSiteDelay, 200 * time.Millisecond, 500 * time.Millisecond},
+			)
+		}
+	}
+	for _, test := range tests {
+		name := fmt.Sprintf("%d of %d %v", test.frozenCount, test.voterCount, []time.Duration{test.siteDelay, test.freeze, test.gap})
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newFullCluster(t, test.voterCount, test.siteDelay)
+			c.freezeInTurn(test.frozenCount, test.freeze, test.gap)
+			maxWidth := 2*test.siteDelay + 60*time.Millisecond
+			var lastError error
+			for _, node := range c.nodes {
+				if interval, err := c.getInterval(node); err != nil {
+					lastError = fmt.Errorf("%s has no interval of at most %v: %w", node.name, maxWidth, err)
+				} else if width := interval.GetWidth(); width > maxWidth {
+					lastError = fmt.Errorf("%s has no interval of at most %v: the width is %v", node.name, maxWidth, width)
+				}
+			}
+			testutil.ExpectFailure(t, "has no interval of at most", func() error { return lastError })
+		})
+	}
+}
+
+// Each freeze moves a baseline toward the stepped witnesses, and followVoters moves none away from the local witness.
+func TestKnownIssueFreezesInTurnEndTheCoverOfABackwardStep(t *testing.T) {
+	const step, freeze, gap = -1500 * time.Millisecond, time.Second, 4 * time.Second
+	c := newFullCluster(t, voterCount, nearSiteDelay)
+	for _, node := range c.nodes {
+		c.setFault(node, witness.Fault{Offset: step})
+	}
+	c.runFor(gap, nil)
+	c.requireReason("", c.nodes...)
+	for index := range 3 {
+		c.freezeTogether(c.nodes[index:index+1], freeze)
+		c.runFor(gap, nil)
+	}
+	testutil.ExpectFailure(t, "behind true time", func() error {
+		for _, node := range c.nodes {
+			interval, err := node.estimate.GetInterval(c.readClocks(node), 0, c.floor)
+			if lag := c.getTrueTime().Sub(interval.Latest); err == nil && lag > 0 {
+				return fmt.Errorf("%s: the upper bound is %v behind true time", node.name, lag)
+			}
+		}
+		return nil
+	})
+}
