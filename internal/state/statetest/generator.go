@@ -169,8 +169,8 @@ func (g *EntryGenerator) drawAtomicWrite() (caller *wire.Caller, atomic *pb.Writ
 		if extended := NewAtomicSample(append(steps, step)...); extended != nil {
 			caller, atomic, steps = cmp.Or(caller, stepCaller), extended, append(steps, step)
 		}
-		if len(steps) == 1 && steps[0].GetDelegate() != nil {
-			break // The holder of the parent has no role, so a further step would be refused.
+		if len(steps) == 1 && steps[0].GetDelegate() != nil && g.fixture.Random.IntN(2) == 0 {
+			break // The holder of the parent has no role, so most further steps are refused.
 		}
 	}
 	if g.fixture.Random.IntN(4) == 0 {

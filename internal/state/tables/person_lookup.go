@@ -191,3 +191,19 @@ func (w PersonWriter) DeleteSharedTokenIDs(separated, remainder *pb.Person) {
 		}
 	}
 }
+
+// DeleteOtherUsersTokenIDs deletes the token IDs of the subject that user takes, if they identify a user with another immutable ID.
+func (w PersonWriter) DeleteOtherUsersTokenIDs(user *pb.DirectoryEntry) {
+	if !w.view.HasRule(migration.PeopleAreFoundByEveryKey) {
+		return
+	}
+	ownDigests, tokenDigests := hashExternalID(user.ExternalId, user.Target), w.getTokenDigests(user.Target)
+	isOtherUsersID := func(digest []byte) bool {
+		return slices.ContainsFunc(w.listSubjectsOfDigest(digest), func(subject string) bool {
+			return w.hasExternalID(w.FindPerson(subject), digest)
+		})
+	}
+	if len(ownDigests) > 0 && !SharesDigest(ownDigests, tokenDigests) && slices.ContainsFunc(tokenDigests, isOtherUsersID) {
+		w.DeleteTokenIDs(user.Target)
+	}
+}

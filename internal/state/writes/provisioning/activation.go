@@ -128,7 +128,18 @@ func findCertainHolder(e *execution.Context, subject string) *pb.Person {
 
 // findWholeHolder is findCertainHolder, together with the holders that a token ID shows to be the same.
 func findWholeHolder(e *execution.Context, subject string) *pb.Person {
-	return e.GetPersonTable().FindWholePerson(subject, func(other string) *pb.Person { return findCertainHolder(e, other) })
+	return e.GetPersonTable().FindWholePerson(subject, func(other string) *pb.Person { return findTokenHolder(e, subject, other) })
+}
+
+// findTokenHolder returns the holder of other, which is subject or shares a token ID with its holder. The token IDs
+// of an unconfirmed user can be those of its earlier holder, so they join nobody.
+func findTokenHolder(e *execution.Context, subject, other string) *pb.Person {
+	people := e.GetPersonTable()
+	users := slices.Concat(people.ListUsers(people.FindPerson(subject)), people.ListUsers(people.FindPerson(other)))
+	if other != subject && slices.ContainsFunc(users, people.IsUnconfirmed) {
+		return &pb.Person{}
+	}
+	return findCertainHolder(e, other)
 }
 
 // updateLatestActivations applies updateActivation to the latest activation of each unconfirmed one of users.

@@ -116,7 +116,7 @@ func (r personRepair) MigrateSuspension(subject string) {
 		if otherID := people.FindPerson(other).PersonId; person.PersonId != "" && otherID != "" && otherID != person.PersonId {
 			return &pb.Person{}
 		}
-		return findCertainHolder(e, other)
+		return findTokenHolder(e, subject, other)
 	})
 	for _, name := range listNames(e, tables.ListPersonSubjects(holder)) {
 		if names := (personNames{name}); !e.IsSuspendedByAdmin(name.subject, e.GetSuspension(name.subject).Provisioner) && r.canSuspend(names) {
@@ -136,7 +136,11 @@ func (r personRepair) offboardLinks(subject string, user *pb.DirectoryEntry) {
 	if !slices.Contains(e.GetPersonTable().FindPerson(subject).DirectorySubjects, subject) || e.GetEntryHistory(user).NeverActive {
 		return
 	}
-	if slices.ContainsFunc(e.GetPersonTable().ListUsers(findWholePerson(e, subject)), (*pb.DirectoryEntry).GetActive) {
+	// An inactive user without a suspension has been reinstated by an admin.
+	isAdmitted := func(other *pb.DirectoryEntry) bool {
+		return other.Active || !e.Summary.Access.IsSuspended(other.Target) && e.GetReinstatementCount(other.Target) > 0
+	}
+	if slices.ContainsFunc(e.GetPersonTable().ListUsers(findWholePerson(e, subject)), isAdmitted) {
 		return
 	}
 	for _, name := range listOffboardedLinks(e, &pb.DirectoryEntry{EntryId: user.EntryId, Target: subject}) {

@@ -2,6 +2,7 @@ package provisioning_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -64,6 +65,13 @@ func TestRepairExtendsTheSuspensionsThatFormat5Missed(t *testing.T) {
 		"reinstatement after a rename": {
 			format: migration.Format4, subject: "lee@a", keepsAccess: true,
 			writes: []string{creation, formatSuspension("Ann@a"), formatUser("u", "lee@a", 1), `reinstate_subject {subject: "lee@a"}`},
+		},
+		"link after a reinstatement of a renamed and deactivated user": {
+			format: migration.Format5, subject: "user:ann", keepsAccess: true,
+			format5Writes: []string{
+				creation, formatUser("u", "lee@a", 1), strings.Replace(formatUser("u", "lee@a", 2), "active: true", "", 1),
+				`reinstate_subject {subject: "lee@a"}`, fmt.Sprintf(linkFormat, "lee@a", "user:ann"),
+			},
 		},
 		"rename": {format: migration.Format4, subject: "ann@a", keepsAccess: true, writes: []string{creation, formatUser("u", "ann@a", 1)}},
 		"unlinked account": {

@@ -72,6 +72,9 @@ func (p *userPlan) transferSubject(e *execution.Context) {
 	for _, subject := range p.reusedSubjects {
 		resetSubject(e, subject, p.userIDDigest)
 	}
+	if p.changesSubject {
+		e.GetPersonWriter().DeleteOtherUsersTokenIDs(p.user)
+	}
 	if p.inheritsSuspension {
 		recordSuspension(e, p.user.Target, "SCIM: an admin suspended this user under an earlier name", false, "")
 	}
