@@ -74,6 +74,9 @@ It needs the admin role, or the auditor role with --dry-run.`,
 				return fmt.Errorf("%w\n%d of %d writes are known to have succeeded; run the command again to continue from there",
 					prefixErrorLines(path, err), result.WriteCount, plan.CountWrites())
 			}
+			if err := lock.VerifyHeld(ctx); err != nil {
+				return err
+			}
 			outcome = fmt.Sprintf("Applied with %d writes.", result.WriteCount)
 		}
 		if len(plan.Changes) > 0 && !s.isJSON {

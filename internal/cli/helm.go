@@ -91,8 +91,9 @@ func newWaitForSpareVoterCommand() *cobra.Command {
 	}
 	authorities := command.Flags().String("authorities", "", "the `content` of ca.crt")
 	urlsByVoter := command.Flags().StringToString("voters", nil, "the voters of all releases, as `NAME=URL,...`")
+	urlsByCheckReplica := command.Flags().StringToString("check-replicas", nil, "the check replicas of all releases, as `NAME=URL,...`")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		return deployment.WaitForSpareVoter(command.Context(), arguments[0], *authorities, *urlsByVoter)
+		return deployment.WaitForSpareVoter(command.Context(), arguments[0], *authorities, *urlsByVoter, *urlsByCheckReplica)
 	}
 	return command
 }

@@ -66,5 +66,6 @@ func TestKnownIssueDelayedBatchFollowsTheTakeoverOfItsLock(t *testing.T) {
 	f.applyFile(formatTeamFile("x", "u0", "a", "b"), "--prune")
 	// The batch has passed the lock's check in the client before the stall, and arrives now.
 	_, err = plan.Apply(t.Context(), f.connectAs(""))
+	testutil.RequireEqual(t, "report of the lost lock", lock.VerifyHeld(t.Context()) != nil, true)
 	f.expectKnownIssue("the cluster accepts the batch of the former holder", err == nil)
 }

@@ -9,21 +9,17 @@ import (
 	"polaris.example/grantd/internal/base/testutil"
 )
 
-func TestKnownIssueUpdateIsAdmittedWhileAnotherRestartsItsCheckReplica(t *testing.T) {
-	// The check replica east-2 restarts first, and the hook is not given its name.
-	const checkReplicaRestartTime = 32 * time.Second
+func TestKnownIssueUpdateIsAdmittedDuringASlowRestartOfACheckReplica(t *testing.T) {
 	voters := []string{"east-0", "east-1", "north-0", "north-1", "west-0"}
 	var isAdmitted bool
 	synctest.Test(t, func(t *testing.T) {
-		restartTime := time.Now().Add(time.Hour)
-		checkReadiness := func(voter string) error {
-			return map[bool]error{true: errVoterStopped}[voter == "west-0" || voter == "east-1" && time.Now().After(restartTime)]
-		}
-		testutil.RequireNoError(t, waitForSpareVoter(t.Context(), "east", voters, checkReadiness))
-		restartTime = time.Now().Add(checkReplicaRestartTime)
-		isAdmitted = waitForSpareVoter(t.Context(), "north", voters, checkReadiness) == nil
+		restartEnd := time.Now().Add(4 * time.Minute)
+		isAdmitted = waitForSpareVoter(t.Context(), "north", voters, []string{"east-2"}, func(node string) error {
+			isRestarting := node == "east-2" && time.Now().Before(restartEnd) || node == "east-1" && time.Now().After(restartEnd)
+			return map[bool]error{true: errVoterStopped}[node == "west-0" || isRestarting]
+		}) == nil
 	})
 	testutil.ExpectFailure(t, "two releases", func() error {
-		return map[bool]error{true: errors.New("two releases restart a voter beside a stopped one")}[isAdmitted]
+		return map[bool]error{true: errors.New("two releases can restart a voter beside a stopped one")}[isAdmitted]
 	})
 }

@@ -151,6 +151,14 @@ func (l *Lock) BatchWrite(ctx context.Context, request *pb.BatchWriteRequest) (*
 	return l.client.BatchWrite(ctx, request)
 }
 
+// VerifyHeld follows a plan that has succeeded. It fails if another run has taken over, because a delayed batch may have followed that run.
+func (l *Lock) VerifyHeld(ctx context.Context) error {
+	if l.stopHeartbeat != nil && errors.Is(l.refreshToken(ctx, lockTimeout/2), errLockLost) {
+		return errors.New("another run of this owner took over during the writes, so the cluster may mix both files; apply the right file again")
+	}
+	return nil
+}
+
 // ReleaseStaleMarkers follows a failed plan, also after a signal. If it fails too, the next run releases those markers.
 func (l *Lock) ReleaseStaleMarkers(ctx context.Context) {
 	if l.stopHeartbeat == nil {

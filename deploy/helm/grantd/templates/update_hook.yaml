@@ -28,10 +28,15 @@ spec:
         - {{ quote .Release.Name }}
         - {{ print "--authorities=" .Values.deployment.authorities | toJson }}
         {{- $voters := list }}
+        {{- $checkReplicas := list }}
         {{- range (first .Values.deployment.nodes).config.nodes }}
-          {{- if .voter }}{{ $voters = append $voters (printf "%s=%s" .name .http_url) }}{{ end }}
+          {{- $node := printf "%s=%s" .name .http_url }}
+          {{- if .voter }}{{ $voters = append $voters $node }}{{ else }}{{ $checkReplicas = append $checkReplicas $node }}{{ end }}
         {{- end }}
         - {{ join "," $voters | print "--voters=" | quote }}
+        {{- if $checkReplicas }}
+        - {{ join "," $checkReplicas | print "--check-replicas=" | quote }}
+        {{- end }}
       resources:
         requests: {cpu: 50m, memory: 64Mi}
       securityContext: { {{- include "grantd.containerSecurity" . -}} }
