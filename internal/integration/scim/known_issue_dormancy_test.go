@@ -16,9 +16,10 @@ func TestKnownIssueGroupHidesAMemberThatAConfirmationRestores(t *testing.T) {
 	members := f.expectResponse(http.StatusOK, http.MethodGet, f.sre, "")["members"].([]any)
 	f.confirmAlice("RETURNING")
 	f.expectAccess("alice", true)
-	testutil.ExpectFailure(t, "a read of a group omits its dormant members", func() error {
+	const description = "a read of a group omits its dormant members"
+	testutil.ExpectFailure(t, description, func() error {
 		if len(members) == 0 {
-			return errors.New("the group had no members before the confirmation")
+			return errors.New(description)
 		}
 		return nil
 	})
