@@ -143,7 +143,9 @@ func (d *Driver) sendWrites(
 ) {
 	var writers sync.WaitGroup
 	var inFlightCount atomic.Int64
-	d.clock.paceArrivals(ctx, start, end, rate, random, func(scheduled, now history.Time) {
+	// How many numbers plan draws depends on timing, so the arrivals need their own source to depend only on the seed.
+	arrivalRandom := rand.New(rand.NewPCG(random.Uint64(), random.Uint64()))
+	d.clock.paceArrivals(ctx, start, end, rate, arrivalRandom, func(scheduled, now history.Time) {
 		write := plan(now)
 		if write == nil {
 			return
