@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -90,10 +91,27 @@ func newWaitForSpareVoterCommand() *cobra.Command {
 		Use: "wait-for-spare-voter RELEASE", Short: "Fail unless a rolling update would keep the quorum", Hidden: true, Args: cobra.ExactArgs(1),
 	}
 	authorities := command.Flags().String("authorities", "", "the `content` of ca.crt")
-	urlsByVoter := command.Flags().StringToString("voters", nil, "the voters of all releases, as `NAME=URL,...`")
-	urlsByCheckReplica := command.Flags().StringToString("check-replicas", nil, "the check replicas of all releases, as `NAME=URL,...`")
+	voters := command.Flags().StringSlice("voters", nil, "the voters of all releases, as `NAME=URL,...`")
+	checkReplicas := command.Flags().StringSlice("check-replicas", nil, "the check replicas of all releases, as `NAME=URL,...`")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		return deployment.WaitForSpareVoter(command.Context(), arguments[0], *authorities, *urlsByVoter, *urlsByCheckReplica)
+		urlsByVoter, voterErr := parseNodeURLs("--voters", *voters)
+		urlsByCheckReplica, checkReplicaErr := parseNodeURLs("--check-replicas", *checkReplicas)
+		if err := errors.Join(voterErr, checkReplicaErr); err != nil {
+			return err
+		}
+		return deployment.WaitForSpareVoter(command.Context(), arguments[0], *authorities, urlsByVoter, urlsByCheckReplica)
 	}
 	return command
+}
+
+func parseNodeURLs(flagName string, pairs []string) (map[string]string, error) {
+	urlsByNode := map[string]string{}
+	for _, pair := range pairs {
+		node, url, hasSeparator := strings.Cut(pair, "=")
+		if !hasSeparator {
+			return nil, fmt.Errorf("%s has %q, which is not NAME=URL", flagName, pair)
+		}
+		urlsByNode[node] = url
+	}
+	return urlsByNode, nil
 }

@@ -8,8 +8,11 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [`accept-time` with the right time admitted wrong witnesses](accepted-time-admits-wrong-witnesses.md)
 - [An accepted time stayed in force](accepted-time-never-expired.md)
 - [`accept-time` resumed the old state of memory images](accepted-time-resumes-images.md)
+- [A tenant's batch of action set writes exhausted the memory of every replica](action-set-writes-exhaust-memory.md)
 - [An admin's suspension of a SCIM user missed the spelling of its tokens](admin-suspension-misses-token-spelling.md)
 - [An abstract socket ended the agent with a `chmod` error](agent-abstract-socket.md)
+- [Small AuthZEN batches took an agent beyond 1 GiB](agent-copies-inherited-text.md)
+- [An agent ignored `allow_pending`](agent-ignores-allow-pending.md)
 - [An agent lost a cluster whose nodes all moved within a minute](agent-loses-moved-nodes.md)
 - [An agent reused an ended sublease](agent-reused-sublease.md)
 - [An agent could repeat its snapshot for as long as writes were fast](agent-snapshot-outlasts-feed.md)
@@ -18,9 +21,26 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [`list-subjects --all-grants` omitted or repeated a subject after a renewal](all-grants-repeats-subject-after-renewal.md)
 - [An ambiguous reuse removed the role of another spelling](ambiguous-reuse-ignores-spellings.md)
 - [Twelve anonymous probes of 5 bytes blocked all large requests](anonymous-probes-reserve-memory.md)
+- [A tenant's group from a file became shared](applied-tenant-group-becomes-shared.md)
+- [What `apply` added reached access that the same run removed](apply-addition-reaches-removed-access.md)
+- [Declaring a group of SCIM disconnected it](apply-disconnects-group-from-scim.md)
+- [`apply` stored the opposite of a condition that starts with `! `](apply-drops-negation-of-condition.md)
+- [`--take-ownership` and `--accept-reused-names` undid a revoke by hand](apply-flags-undo-a-revoke.md)
+- [`apply -` ignored a signal while it read its input](apply-ignores-signal-on-standard-input.md)
+- [`apply` refused valid JSON](apply-refuses-valid-json.md)
+- [A syntax error named a distant line, or none](apply-syntax-error-names-wrong-line.md)
+- [A scheduled `apply` undid a revoke by hand](apply-undoes-revoke-by-hand.md)
 - [The audit archive dropped records at its disk budget](archive-drops-records-at-budget.md)
+- [`audit export --archive` damaged an earlier export](archive-export-damages-earlier-export.md)
 - [Replacing the disks in turn lost the audit archive](archive-lost-in-replacement.md)
+- [One audit segment in an archive tier blocked the restore](archived-audit-segment-blocks-restore.md)
+- [Atomic batches escaped the limit on unmatched writes and the audit quota](atomic-batch-escapes-refusal-limit.md)
+- [An atomic batch put a member into more groups than the limit](atomic-batch-exceeds-group-limit.md)
+- [Atomic batches created grants below the disk and memory reserve](atomic-batch-ignores-reserve.md)
+- [One audit record exceeded gRPC's default message size](audit-record-exceeds-message-limit.md)
+- [`audit status` omitted the archive's error](audit-status-omits-error.md)
 - [`audit verify` accepted a cut or recomputed export by default](audit-verify-accepts-cut-export.md)
+- [`audit verify` accepted a copy that hid records from searches](audit-verify-accepts-hidden-records.md)
 - [Open: backups are not signed](backups-are-unsigned.md)
 - [Restarts during a clock outage lost the baseline](baseline-lost-in-clock-outage.md)
 - [After a stall, `BatchCheck` denied a grant a second before its expiry](batch-check-denies-after-stall.md)
@@ -31,22 +51,37 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [A batch of removals that matched nothing took a quorum round for each line](batch-searches-subjects-in-turn.md)
 - [`batch --json` withheld the IDs that a retry needs](batch-withholds-operation-ids.md)
 - [BBR stalled the connections between distant replicas](bbr-stalls-peer-connections.md)
+- [The benchmark's writes arrived at times that the seed did not determine](benchmark-arrivals-depend-on-timing.md)
 - [A blocked HTTP/1.0 download that was cut off looked complete](blocked-download-looks-complete.md)
 - [One broken link of the first voter prevented every cold start](broken-link-prevents-cold-start.md)
 - [A request for one part of a bundle got another part's actions](bundle-part-gets-other-actions.md)
 - [An opaque request target skipped the check behind Caddy](caddy-opaque-target.md)
 - [A caller that froze with the replica got stale checks](caller-freezes-with-replica.md)
 - [A canceled watch crashed its replica, and then the others](canceled-watch-crashes-replica.md)
+- [Cases that a client or a node cannot recognize](cases-with-equal-inputs.md)
 - [A catch-up over a slow link collapsed into retransmissions](catch-up-on-slow-link.md)
+- [A change of the Kubernetes issuer locked out every pod](changed-kubernetes-issuer-locks-out-pods.md)
 - [On a slow link, revocations of other subjects ended a valid session or prolonged an expired one](changes-discard-each-explain.md)
+- [The Helm chart gave every machine the private keys of all nodes](chart-gives-every-machine-all-keys.md)
 - [`grantd check` exited seconds after its decision](check-exits-long-after-its-decision.md)
 - [An independent review of the check plane and the group search](check-plane-review.md)
 - [The history checker accepted an action that returned to a delegation](checker-accepts-returned-action.md)
 - [Damage to the check index survived a restart](checkpoint-keeps-damage.md)
 - [An index checkpoint repeated a panic at every start](checkpoint-repeats-panic.md)
+- [A claim in another letter case replaced `exp`](claim-in-other-case-replaces-expiry.md)
 - [A running client could not write after the floor was lowered](client-cannot-write-after-lowered-floor.md)
 - [The SDK's clock stopped while its machine was suspended](client-clock-stops-in-suspension.md)
 - [Checks stop after a freeze of all machines, or without time servers](clock-refusal-names-no-action.md)
+- [A cold start trusted a reduction that an earlier cold start had ended](cold-start-counts-ended-reduction.md)
+- [Commands reported files as written before their renames were durable](commands-report-unsynced-renames.md)
+- [Two concurrent applies allowed what neither file allows](concurrent-applies-combine-two-files.md)
+- [A caller without a role stopped a replica with one expression](condition-compilation-is-unbounded.md)
+- [An accepted condition took seconds on a long string](condition-cost-ignores-long-strings.md)
+- [An expression passed the cost limit, and its checks never ended](condition-evaluation-is-unbounded.md)
+- [A condition that named a time zone never held in the container image](condition-lacks-time-zones.md)
+- [The manual's network condition refused the IPv4 clients of a dual-stack server](condition-refuses-mapped-address.md)
+- [The tests of `now` refused a valid time, and accepted an invalid literal](condition-refuses-valid-times.md)
+- [`confirm-disks --archive` ignored damage](confirm-disks-ignores-damaged-archive.md)
 - [During a quarantine, confirm-disks said that no node waits](confirm-disks-in-quarantine.md)
 - [A truthful confirmation let a memory image undo a revoke](confirmation-leaves-rival-pin.md)
 - [Recovery silently replaced a log that had an acknowledged revoke](conflicting-logs-in-recovery.md)
@@ -59,6 +94,7 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [The console overstated how many failures the cluster tolerates](console-overstates-margin.md)
 - [The console's nginx example did not verify the nodes](console-proxy-unverified.md)
 - [Pages showed durations and access that did not count](console-shows-void-access.md)
+- [Conditions that treated a number of the context as an integer answered wrongly](context-numbers-are-doubles.md)
 - [A copied data directory hid a third lost disk](copied-data-directory.md)
 - [A copy from a replaced machine hid a third restored disk](copy-from-replaced-machine.md)
 - [Process crashes in a cold start needed an operator](crash-in-cold-start.md)
@@ -69,10 +105,15 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [The loss of a distant leader's site stalled writes for up to 5.6 s](dead-candidate-delays-election.md)
 - [The step of a dead witness stopped revokes](dead-witness-step.md)
 - [`saved_mark_beyond_restore` took full effect only at the second start](declaration-ignored-at-first-start.md)
+- [Open: a delayed batch of `apply` follows the takeover of its lock](delayed-batch-follows-lock-takeover.md)
 - [A delayed `node add` undid a replacement](delayed-node-add-undoes-replacement.md)
 - [A delayed renewal gave `EXPIRED` and then `ALLOWED`](delayed-renewal-follows-expiry.md)
 - [A network stall made a valid grant uncertain early](delayed-round-makes-check-uncertain.md)
+- [A SCIM creation with a delayed body undid a later deletion](delayed-scim-body-undoes-deletion.md)
+- [A delayed upload left a gap in the bucket's log](delayed-upload-leaves-gap.md)
 - [A delegation kept an action that left its action set](delegation-keeps-removed-action.md)
+- [A group that another owner deleted blocked a whole file](deleted-group-blocks-a-file.md)
+- [A deny rule accepted a comma or white space in a name, and denied nothing](deny-rule-accepts-mistyped-names.md)
 - [`dev up` could give a saved port to another endpoint](dev-up-takes-saved-port.md)
 - [`GODEBUG=asyncpreemptoff=1` stalled a replica](disabled-preemption-stalls-collection.md)
 - [A heartbeat brought a discarded baseline back](discarded-baseline-is-replaced.md)
@@ -88,15 +129,22 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [`doctor` only warned of expired server certificates](doctor-understates-expired-certificate.md)
 - [`doctor` promised a recovery to a release that cannot read the state](doctor-unsupported-format.md)
 - [`doctor` never succeeded after a restore with a check replica](doctor-waits-for-former-node.md)
+- [Open: a read of a SCIM group omits its dormant members](dormant-member-is-hidden-from-provider.md)
 - [The third release refused a synced configuration](downgrade-refuses-synced-file.md)
 - [A small step was followed once it had lasted 2,000 times its size](drift-bound-ends-covered-step.md)
+- [During a covered step, a witness that drifted with its counter put the floor ahead of true time](drifting-witness-moves-covered-baseline.md)
 - [A finished acceptance admitted a later step](earlier-accepted-time.md)
+- [The replay of an earlier export replaced a deny rule by its older version](earlier-export-undoes-deny-rule.md)
 - [A voter of the third release spreads a step to upgraded voters (open)](earlier-release-spreads-step.md)
 - [A pending request from before the upgrade survived a deactivation](earlier-request-survives-deactivation.md)
 - [Open: over gRPC, an empty list of actions requests the whole entitlement](empty-actions-over-grpc.md)
 - [An empty batch ended the agent](empty-batch-panics.md)
 - [One empty element made an agent refuse a whole batch](empty-element-fails-batch.md)
+- [In a batch, an empty list of scopes gave a role over all tenants](empty-scopes-in-batch.md)
+- [Over gRPC, an empty list of scopes gave a role on all resources](empty-scopes-over-grpc.md)
+- [Empty scopes in a JSON batch refused a retry and the batch's other writes](empty-scopes-refuse-retry.md)
 - [Envoy hid invalid UTF-8 in a path from the check](envoy-hides-invalid-path-bytes.md)
+- [In report-only mode, the Envoy adapter refused a path with `!`](envoy-report-only-refuses-path.md)
 - [One undecided first check failed `exec`](exec-fails-in-an-election.md)
 - [A long `--kill-delay` outlasted the expiry](exec-kill-delay-passes-expiry.md)
 - [`grantd exec` killed the filter of its own output](exec-kills-inherited-processes.md)
@@ -104,8 +152,12 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [A descendant that kept forking survived its session](exec-misses-forking-descendant.md)
 - [`exec` missed a descendant that `/proc` hides](exec-misses-hidden-descendant.md)
 - [A slow token response ended the sign-in](exit-loses-refresh-token.md)
+- [The return of a standby stopped members that served](expansion-stops-members.md)
 - [The SDK trusted a server below an expired intermediate authority](expired-intermediate-decides-checks.md)
+- [An expired operation ID in a batch made replicas diverge](expired-operation-id-in-batch.md)
+- [With an expired sign-in and a silent provider, every command hung for minutes](expired-sign-in-ignores-timeout.md)
 - [A check that waited for a final expiry delayed valid ones](expiry-wait-delays-valid-checks.md)
+- [`Explain` ignored `CONSISTENCY_QUORUM`](explain-ignores-quorum.md)
 - [An explanation named false causes](explanation-names-false-cause.md)
 - [The check of the audit export passed although the confirmed disks lacked a revoke](export-check-compares-only-indexes.md)
 - [A replica ignored a damaged MANIFEST that an export had found](export-damaged-manifest.md)
@@ -126,14 +178,21 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [Fenced voters never returned beside the second release](fence-beside-second-release.md)
 - [A returning site gave up its Raft IDs beside a hung disk](fenced-voter-retires-beside-hung-disk.md)
 - [Five ordinary files were refused without their cause](file-errors-name-no-cause.md)
+- [`apply` refused an ended item while the time floor lagged](first-apply-refuses-ended-item.md)
+- [Open: the first run after a prune without a marker omits the member](first-run-after-unmarked-prune.md)
 - [Fixed time limits assumed fast DNS and a near operator](fixed-limits-assume-a-fast-network.md)
 - [`backup follow` copied a restore entry that founded no cluster](follow-copies-abandoned-restore.md)
+- [The follower continued after one of its files was deleted](follower-continues-after-lost-file.md)
+- [The follower copied one voter's gap in the audit archive](follower-copies-one-voters-audit-gap.md)
+- [A damaged file of the follower destroyed its intact object](follower-replaces-intact-objects.md)
+- [A follower that stored nothing kept `GrantdLogNotCopied` silent](follower-reports-unstored-index.md)
 - [The rule for an image's forgotten vote had no model](forgotten-vote-has-no-model.md)
 - [An entitlement of the second release outlived its author's authority](format-2-entitlement-outlives-author.md)
 - [The change to format 4 beside a hung disk stopped writes](format-change-beside-hung-disk.md)
 - [The change to format 4 stopped three voters](format-change-stops-three-voters.md)
 - [A replica that had fed an agent kept two check indexes](former-agent-pins-index.md)
 - [A former user's token or certificate acted as the name's new user](former-user-credentials.md)
+- [Open: during a covered step back, freezes in turn make checks allow an expired grant](freezes-end-covered-step-back.md)
 - [A frozen voter with a baseline ignored the shared lower bound](frozen-baseline-ignores-lower-bound.md)
 - [Two frozen voters bound machines that rebooted in turn](frozen-baselines-bind-reboots.md)
 - [A frozen leader decided writes with an old interval](frozen-leader-write.md)
@@ -141,7 +200,11 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [A frozen voter forgot its corrected lower bound, and accepted an expired certificate](frozen-voter-loses-corrected-bound.md)
 - [Evidence from before a freeze confirmed a wrong witness](frozen-voters-as-witnesses.md)
 - [A full check index would stop every replica](full-index-panics.md)
+- [The follower's log had a gap before a new backup](gap-between-generations.md)
+- [A grant to everyone allowed a suspended subject](grant-to-everyone-allows-suspended.md)
 - [Explain showed the reason of a group's deletion to members and checkers](group-deletion-reason-disclosed.md)
+- [A batch of group deletions exhausted the memory of every replica](group-deletions-exhaust-memory.md)
+- [A scan of the groups in apply made replicas diverge](group-scan-in-apply.md)
 - [gRPC streams held memory after their handlers, or stayed charged after their end](grpc-streams-outlive-handlers.md)
 - [A client that closed its sending side lost its last responses](half-close-truncates-output.md)
 - [A hand-over restarted the timeout of a waiting gRPC call](hand-over-restarts-timeout.md)
@@ -149,9 +212,13 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [A hijacked connection outlived its revoke](hijacked-connection-outlives-revoke.md)
 - [Faults of two host clocks ended a covered step](host-clock-faults-end-covered-step.md)
 - [A brief step of a host clock stopped a cluster without one site](host-step-during-site-outage.md)
+- [Valid HTTP/2 frames without a credential ended a replica](http2-settings-end-replica.md)
+- [One hung disk kept a rebooted site from rejoining](hung-disk-blocks-rejoin.md)
 - [A hung disk of a voter with an earlier release stops four upgraded voters](hung-disk-of-earlier-release.md)
 - [A hung disk drew four healthy voters into a cold start that could not finish](hung-disk-starts-cold-start.md)
+- [Hung disks counted as available voters](hung-disks-count-as-tolerated.md)
 - [A check process with a hung event loop was never replaced](hung-loop-not-replaced.md)
+- [Idle connections to the peer port kept the voters from reconnecting](idle-peer-connections-block-reconnection.md)
 - [The rules for memory images do not hold beside the second release (open)](image-beside-second-release.md)
 - [An image from before format 4 forked the log](image-from-before-format-4.md)
 - [A memory image that meets two frozen voters undoes a revoke (open)](image-meets-frozen-voters.md)
@@ -167,23 +234,37 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [The independent check of the promises](independent-check.md)
 - [Sessions outlast their last grant after a longer one has ended indirectly (open)](indirectly-ended-grant-outlasts-expiry.md)
 - [An interrupted replay left an entry that refused the push](interrupted-replay-leaves-former-user.md)
-- [A decision interval exceeds `max_clock_uncertainty` (open)](interval-exceeds-uncertainty-limit.md)
+- [Terraform left grants that `destroy` did not revoke](interrupted-terraform-orphans-grants.md)
+- [The simulator's bound on the width of an interval ignored lost baselines](interval-exceeds-uncertainty-limit.md)
 - [One refused write stopped every audit export](invalid-timestamp-stops-audit-export.md)
 - [An independent review of the isolation between callers](isolation-review.md)
+- [Jitter made the cluster follow witnesses that gain time](jitter-feigns-short-freezes.md)
+- [A JSON watch with a chunked body, or one over 1 KiB, panicked](json-watch-panics-on-large-body.md)
 - [Access that an update kept outlasted the group that kept it](kept-access-outlasts-group.md)
 - [Replicas kept fetching the signing keys on a silent connection](key-refresh-on-silent-connection.md)
+- [Open: after a killed `apply`, the next run can undo a revoke by hand](killed-apply-hides-a-revoke.md)
+- [Kubernetes listed and deleted what a deny rule covered](kubernetes-collection-evades-deny-rule.md)
 - [Kubernetes refused a permitted list or watch of one name](kubernetes-name-selector.md)
+- [A port in the name of a Kubernetes service or pod evaded a deny rule](kubernetes-port-evades-deny-rule.md)
+- [An `apply` of over 100 definitions could allow what neither file allows](large-apply-has-no-safe-order.md)
 - [A token's groups escaped the bounds on writes](large-caller-escapes-write-bounds.md)
 - [A late repetition asked for more than the request that it repeated](late-repetition-widens-access.md)
 - [Replaying the later of two exports first left former names](later-export-first-keeps-former-name.md)
 - [`accept-grants` refused after two exports were replayed in chronological order](later-export-removes-receipt.md)
 - [Delegations and requests ignored memberships after the 32nd](latest-membership-ignored.md)
+- [A leader that heard a hung voter kept its leadership](leader-counts-hung-voter.md)
 - [Leaders with the entries of an image marked their disks as old](leaders-with-entries-of-an-image.md)
 - [Review of the lease exchange, link epochs and test changes](lease-and-epoch-review.md)
+- [A leaver's token ID joined the leaver with the new hire](leavers-token-id-joins-new-hire.md)
+- [A token under a new name approved the request of its linked certificate](linked-certificate-approves-own-request.md)
 - [The `index` of an empty list revealed grants outside an issuer's scope](list-index-reveals-grants.md)
 - [Lists disagreed on an expired grant](lists-disagree-on-expiry.md)
 - [`WaitUntilReady` never returned after a delay of a minute](local-checker-never-ready.md)
 - [A silent identity provider failed a command whose token was valid](login-refresh-blocks-command.md)
+- [Open: the replay of a change of a long condition needs an operator](long-condition-blocks-replay.md)
+- [Lookups ignored the reach in their context](lookup-ignores-reach.md)
+- [A lookup omitted a path while writes stalled](lookup-omits-path-in-stall.md)
+- [One lookup result exceeded 4 MiB](lookup-result-exceeds-message-limit.md)
 - [accept-data-loss succeeded although its consent was lost](lost-consent-reported-as-accepted.md)
 - [`accept-data-loss` succeeded without an effect](lost-consent.md)
 - [One flipped bit in a log store lost an acknowledged revoke](lost-log-suffix.md)
@@ -196,8 +277,11 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [Lowering the floor failed on a voter that had been down](lower-floor-lagging-voter.md)
 - [Lowering the floor revoked every recently renewed grant](lower-floor-revokes-renewed.md)
 - [Lowering the floor stopped the purge](lower-floor-stops-purge.md)
+- [A method in lowercase evaded a deny rule behind Caddy and Traefik](lowercase-method-evades-deny-rule.md)
 - [An early last correct time deleted the audit archive](lowered-floor-expires-archive.md)
 - [A search by time omitted events after the floor was lowered](lowered-floor-hides-audit-events.md)
+- [Open: with `log_archive_directory`, the entries of a wrong time outrank the history after a lowered floor](lowered-floor-hides-later-archive.md)
+- [Lowering the floor lost or changed deny rules](lowered-floor-loses-deny-rule.md)
 - [The majority guard counted a voter that was just replaced](majority-guard-counts-replaced-voter.md)
 - [One flipped bit in a MANIFEST revived a revoked grant](manifest-bit.md)
 - [The manual contradicted itself in fifteen places](manual-contradicts-itself.md)
@@ -205,11 +289,22 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [The middleware admitted encoded slashes](middleware-admits-encoded-slash.md)
 - [One revoke made the middleware refuse everybody on that connection](middleware-poisons-connection.md)
 - [Over HTTP/1.0, a response that was cut off looked complete](middleware-truncation-looks-complete.md)
+- [One additional space in a list disabled a deny rule](misindented-action-disables-deny-rule.md)
+- [A misplaced block of grants made every start panic](misplaced-block-panics-at-start.md)
 - [A stream without a caller's clock used a lease across a freeze](missing-caller-clock-counts-as-running.md)
 - [A missing PAM file admitted PostgreSQL users without a grant](missing-pam-file.md)
 - [The removal of a misspelled subject exited with 0](misspelled-subject-exits-zero.md)
+- [Open: a moved deny rule precedes an entitlement's stricter terms](mixed-definition-precedes-entitlement-update.md)
+- [A stream check's interval ended before the call began](narrowed-interval-as-arrival-bound.md)
+- [Envoy checks with nested metadata exhausted a replica's memory](nested-envoy-metadata-exhausts-memory.md)
+- [One JSON batch with nested contexts took 2.5 GiB](nested-json-contexts-exhaust-memory.md)
+- [One session request of 2 MiB took 600 MiB](nested-session-context-exhausts-memory.md)
+- [A follower that continued a prefix never filled a gap in its audit archive](new-follower-keeps-audit-gap.md)
 - [A new hire whose name differed only in letter case inherited the leaver's roles](new-hire-in-other-case-inherits-role.md)
 - [A new leader of three voters never committed](new-leader-stalls-three-voters.md)
+- [Open for version 0.4.0: a new kind of denial crashes an older agent](new-reason-crashes-old-agent.md)
+- [A new user inherited the role of a seventeenth letter case](new-user-inherits-role-of-spelling.md)
+- [SCIM made another person of a ninth account](ninth-account-is-another-person.md)
 - [A leader with a hung disk kept leading during a clock outage](no-handover-in-clock-outage.md)
 - [`node add` admitted keys that the cluster had refused](node-add-reuses-refused-keys.md)
 - [A rotation or a new machine lost the nodes' other authorities and scopes](node-authorities-lost.md)
@@ -217,16 +312,24 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [A node command undid an acknowledged replacement](node-command-undoes-replacement.md)
 - [A new node's directory lacked the files of SCIM and the webhook, without notice](node-directory-lacks-files.md)
 - [An offboarding at the end of a full log entry panicked](offboarding-exceeds-entry-positions.md)
+- [An offboarding missed a spelling beyond the recorded ones](offboarding-misses-further-spelling.md)
 - [A SCIM offboarding missed a subject that differs in letter case](offboarding-misses-letter-case.md)
+- [An offboarding missed a certificate that was linked to another letter case](offboarding-misses-link-of-other-case.md)
 - [After a lost rename, an offboarding left the user's access](offboarding-misses-lost-rename.md)
 - [A failed offline backup changed its source](offline-backup-changes-source.md)
 - [An offline backup refused over 128 MiB of unapplied log](offline-backup-long-log.md)
+- [A restore of an offline backup passed `--until`](offline-backup-passes-until.md)
 - [A coordinator of the third release founded an empty cluster without a confirmation](old-coordinator-founds-empty-cluster.md)
+- [Damage in a superseded generation blocked `confirm-disks --archive` and `apply-log`](old-damage-blocks-confirm-disks.md)
 - [One restored machine made the synced voters drop their list of nodes](old-disk-overrides-synced-files.md)
 - [An upgrade made the running audit export unusable](old-exporter-corrupts-export.md)
 - [An old operation ID ran during a clock outage](old-operation-id-runs-without-clock.md)
 - [Old records of the scopes blocked a recovery](old-scope-records-block-recovery.md)
+- [An omitted entitlement kept its former terms for new members](omitted-entitlement-keeps-former-terms.md)
 - [One wrong witness blocked three voters after a power loss](one-wrong-witness-blocks-reboots.md)
+- [Four oracles accepted wrong versions of the product](oracles-accept-wrong-products.md)
+- [A user of another domain separated two accounts that share an external ID](other-domain-hides-second-account.md)
+- [Other owners' objects blocked every `apply` of a file](other-owners-objects-block-apply.md)
 - [An outdated mark made a current disk count as old](outdated-mark-condemns-disk.md)
 - [An outdated page proved a restored disk current](outdated-page-proves-restored-disk.md)
 - [A refresh in progress made a new key's token UNAUTHENTICATED](outdated-refresh-refuses-token.md)
@@ -237,20 +340,26 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [An entitlement with a padded name could not be narrowed](padded-entitlement-cannot-be-narrowed.md)
 - [A padded stream message held an event loop](padded-stream-message-holds-loop.md)
 - [Overlapping handshakes kept starved replicas apart after a partition](peer-handshakes-overlap.md)
+- [A pending promotion made `node replace` refuse](pending-promotion-refuses-replacement.md)
 - [A pending request regained a removed action](pending-request-regains-action.md)
 - [A node that failed every 11 s stalled writes each time](periodic-write-stalls.md)
 - [A leader pinned a triple although another voter had four links](pin-of-unlinked-voters.md)
 - [Three healthy voters wait after two members of a pinned triple fail (open)](pin-outlasts-its-members.md)
+- [During a restore with the Helm chart, a pod that restarted never started again](pod-restart-repeats-restore.md)
 - [A new PostgreSQL connection could outlive the expiry](postgresql-connection-outlives-expiry.md)
+- [A grant on one PostgreSQL database opened a base backup of all databases](postgresql-grant-opens-base-backup.md)
 - [A power loss just after a node change prevented the cold start](power-loss-forgets-node-change.md)
 - [A shortage of CPU costs the leader and the clock](processor-shortage-stops-checks.md)
+- [A promotion let a removed certificate authority return](promotion-revives-removed-authority.md)
 - [Behind a proxy, an executed write was reported as failed](proxy-error-hides-executed-write.md)
 - [A replica that refused the proxy's certificate gave every user 401](proxy-refusal-reaches-users.md)
+- [A member that `apply` had pruned could not be declared again](pruned-member-counts-as-revoked.md)
 - [The push revoked the grants of a recreated user](push-revokes-recreated-user.md)
 - [A batch behind its caller's bulk load got OUTCOME_UNKNOWN](queued-batch-times-out.md)
 - [Sessions outlasted their last grant while their `Explain` calls were queued](queued-explain-outlasts-expiry.md)
 - [Refusals beyond a quota could fill the disks](quota-refusals-unlimited.md)
 - [The race tests crashed now and then](race-detector-crashes-in-bubbles.md)
+- [A new hire with a leaver's entry had the leaver's groups](reactivated-entry-keeps-groups.md)
 - [A list showed a revoked grant as unrevoked when the floor jumped](read-across-floor-jump-omits-revocation.md)
 - [Reboots let a young memory image undo a revoke](reboots-hide-young-image.md)
 - [Two freezes and two reboots in a clock outage prolong credentials](reboots-inherit-frozen-baselines.md)
@@ -258,8 +367,13 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [Recent snapshots of three machines silently lost writes](recent-snapshots.md)
 - [A recreated user hid the reuse of its name](recreated-user-hides-reuse.md)
 - [Refused writes hid other records from the archive's budget](refusals-hide-archive-size.md)
+- [After a refused `apply`, the next run undid a revoke by hand](refused-apply-hides-a-revoke.md)
+- [A refused `apply` renewed the grants, but not their deny rule](refused-apply-renews-grant-beyond-deny-rule.md)
+- [A refused restore wrote into `log_archive_directory`](refused-restore-changes-log-archive.md)
 - [One refused write exceeded the audit quota](refused-write-exceeds-audit-quota.md)
 - [After a restore, a user whose name changed in letter case stayed locked out](reinstatement-keeps-other-spelling-refused.md)
+- [A reinstatement also lifted an offboarding](reinstatement-lifts-offboarding.md)
+- [A reinstatement exceeded the positions of its log entry, and every replica panicked](reinstatement-overflows-entry.md)
 - [A rejected checkpoint stayed in memory during the rebuild](rejected-checkpoint-memory.md)
 - [A rebooted voter never rejoined without a link to the leader](rejoin-without-leader-link.md)
 - [Two removals reported access that had already ended](removal-counts-ended-access.md)
@@ -274,15 +388,24 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [The results of a batch of renewals were not charged](renewal-results-uncharged.md)
 - [A renewal to the present end was free](renewal-without-effect-is-free.md)
 - [Certificates were refused when a renewed authority's former certificate expired](renewed-authority-ignored.md)
+- [A repeated batch ended the access of a requester that it moved indirectly](repeated-batch-ends-moved-access.md)
+- [A repeated batch reordered writes that depend on each other through a third object](repeated-batch-reorders-indirect-writes.md)
 - [A batch that was sent twice ran a grant after its revocation](repeated-batch-reorders-writes.md)
+- [A repeated `add_member` undid the atomic removal that followed it](repeated-batch-undoes-atomic-removal.md)
+- [A repeated batch undid a suspension under another name](repeated-batch-undoes-suspension.md)
 - [The repetition of one part of a bundle gained actions](repeated-bundle-part-gains-actions.md)
 - [Repeated cancellations filled the disk below the reserve](repeated-cancellations-fill-disk.md)
+- [A repeated deletion failed without end on some storage](repeated-deletion-fails-uploads.md)
 - [Extend, Back and Extend said "Access extended."](repeated-extension-reports-success.md)
 - [A repeated import reported imported rows as refused](repeated-import-refuses-imported-rows.md)
+- [A tenant's replaced actions exhausted the memory of every replica](replaced-actions-exhaust-memory.md)
+- [`node replace` declared the replacement of a VM `continuous`](replacement-declared-continuous.md)
+- [A replaced machine did not start if a token issuer had a `ca_file`](replacement-lacks-issuer-files.md)
 - [`replay-audit` accepted the export of an earlier data loss](replay-accepts-export-of-earlier-loss.md)
 - [`replay-audit` accepted an export that lacked the lost revocations](replay-accepts-export-of-other-branch.md)
 - [After a restore, a renamed and deactivated user's token worked in another letter case](replay-admits-renamed-leaver.md)
 - [After a restore, a suspended and renamed user's token worked in another letter case](replay-admits-renamed-suspended-user.md)
+- [After the return to version 0.4.0, no version could replay the lost revokes](replay-after-downgrade-to-format-4.md)
 - [After a restore that undid an upgrade, no release could replay the export](replay-after-downgrade.md)
 - [After the replay of a shorter export, that of the complete one always failed](replay-fails-on-renamed-inactive-user.md)
 - [The replay failed after a reverted rename of a group](replay-fails-on-reverted-group-rename.md)
@@ -296,39 +419,51 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [After a restore, a former user's certificate acted as the name's new user](replay-misses-reuse-of-inactive-entry.md)
 - [After a restore, a new hire got the groups of its name's former owner](replay-misses-user-rename.md)
 - [Beside the third release, the receipt of a replay applied to a later data loss](replay-receipt-outlives-loss.md)
+- [`replay-audit` put a deleted condition again, which revived its grants](replay-recreates-deleted-condition.md)
 - [`replay-audit` refused the export after a second restore of one backup](replay-refuses-export-after-second-restore.md)
 - [`replay-audit` refused the export if a surviving log ended with an uncommitted write](replay-refuses-export-after-uncommitted-entry.md)
 - [`replay-audit` refused an export that ends before uncommitted entries](replay-refuses-export-that-ends-at-fork.md)
 - [A replay locked out the recovery certificate through another letter case](replay-refuses-recovery-spelling.md)
+- [The replay could not put a deny rule with a name that version 0.5.0 had accepted](replay-refuses-rule-of-earlier-release.md)
 - [A lost user that shared an external ID could not be offboarded](replay-skips-shared-external-id.md)
 - [`replay-audit` stopped at the removal of the last admin](replay-stops-at-last-admin.md)
 - [A restore stopped at "may have a retired key", and both remedies failed](replay-suspects-replaced-voter.md)
+- [`replay-audit` repeated the widening of a condition](replay-widens-condition.md)
 - [A restore admitted a suspended user's other letter cases](replayed-suspension-of-lost-user-is-exact.md)
 - [A request form granted parts that it never showed](request-form-grants-unseen-parts.md)
 - [A pod's memory for requests followed the cores of its host](request-memory-ignores-container-limit.md)
 - [A reset socket crashed a replica or its check process](reset-socket-crashes-replica.md)
 - [A restart made a replica trust `continuous` again](restart-forgets-freeze.md)
 - [A restart during a clock outage revived expired credentials](restart-revives-expired-credential.md)
+- [A restarted follower continued after an unsynced segment](restarted-writer-continues-unsynced-segment.md)
 - [After a restore, another spelling of a suspended user was accepted](restore-admits-spelling-of-activated-user.md)
 - [A restore deleted the archive by the backup's retention](restore-deletes-archive-by-old-retention.md)
 - [After a restore, a new hire inherited from a user that the backup lacked](restore-forgets-active-user.md)
 - [After a restore, a former user's certificate acted as the new user](restore-forgets-former-user.md)
+- [A restore to an earlier time readmitted a retired server key](restore-forgets-retired-server-key.md)
 - [After a restore, a new SCIM group got the grants of a handed-over one](restore-gives-handed-over-group-to-new-group.md)
 - [A restore could end without an admin](restore-leaves-no-admin.md)
+- [A restore did not sync the audit segments that it linked](restore-links-unsynced-audit-segments.md)
 - [After a restore, a person escaped an earlier suspension](restore-unlinks-earlier-suspension.md)
 - [After a restore, a person escaped an admin's suspension under a new name](restore-unlinks-suspension-from-person.md)
 - [A restored disk overrode the nodes that `node sync` had written](restored-disk-ignores-node-sync.md)
 - [A restored node widened an authority's scope again](restored-file-widens-scope.md)
+- [A follower that was restored from a snapshot made the prefix unusable](restored-follower-corrupts-bucket.md)
 - [A restored node serves its status to a revoked certificate](restored-node-serves-status.md)
+- [A resumed import gave access to a reused name](resumed-import-gives-access-to-reused-name.md)
 - [A voter that resumed its Raft ID dropped the nodes that `node sync` had written](resumed-voter-ignores-node-sync.md)
+- [`node retire-keys` retired a certificate that was in use](retire-keys-retires-certificate-in-use.md)
 - [Retiring a root refused nobody if its intermediate was trusted too](retired-root-above-intermediate.md)
 - [A voter's retired key worked again after a data loss](retired-voter-key-after-data-loss.md)
+- [A batch that repeated an atomic write exhausted a replica's memory](retried-atomic-writes-exhaust-memory.md)
+- [Retries of a successful batch evicted the archived log](retries-evict-log-archive.md)
 - [A retry at another release returned another count](retry-counts-differently-across-releases.md)
 - [The retry of a batch failed a successful revocation](retry-fails-successful-revocation.md)
 - [Open: a retry's report omits a grant that expired during a clock outage](retry-omits-grant-expired-in-outage.md)
 - [The retry of a removal changed after a purge](retry-report-changes-after-purge.md)
 - [Open: a retry returns the original outcome for only an hour](retry-window-is-one-hour.md)
 - [A reused name refuses backdated tokens for five minutes](reuse-refuses-backdated-token.md)
+- [A new action set revived the grants of a pruned one](reused-action-set-revives-grants.md)
 - [A reused name read the former user's ended grants](reused-name-reads-former-grants.md)
 - [Revoking a certificate also refused another authority's](revocation-ignores-issuer.md)
 - [A revocation ran twice after a data loss](revocation-runs-twice-after-data-loss.md)
@@ -338,7 +473,10 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [A revoked certificate spent its subject's memory, and wrote to the log](revoked-certificate-spends-resources.md)
 - [Revoked delegations kept another subject's wildcard shapes](revoked-delegations-keep-shapes.md)
 - [After a data loss, a revoked grant returned under another ID](revoked-grant-returns-under-another-id.md)
+- [A rolling update of the Helm chart could cost the quorum](rolling-update-costs-quorum.md)
 - [A rotated peer key voided `saved_mark_beyond_restore`](rotated-key-voids-saved-mark.md)
+- [During a rotation of keys, the newest backup counted as possibly forged](rotation-makes-backups-untrusted.md)
+- [A scheduled `apply` gave a leaver's rights to a new hire](scheduled-apply-gives-leavers-role-to-new-hire.md)
 - [The first provisioning of a suspended person revoked access](scim-first-provisioning-counts-as-reuse.md)
 - [An invalid replacement discarded a removal of the same request](scim-invalid-replacement-discards-removal.md)
 - [A profile update lifted another provisioner's suspension](scim-lifts-other-provisioners-suspension.md)
@@ -364,25 +502,33 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [Five machines from before the first boot founded an empty cluster](second-first-boot.md)
 - [A second login hid the first from logout](second-login-escapes-logout.md)
 - [After two replays, a renamed and deactivated user's token worked in another letter case](second-replay-admits-renamed-leaver.md)
+- [After a return to version 0.4.0, a second replay removed a member again](second-replay-after-downgrade-removes-member.md)
 - [A second `replay-audit` ended grants that were issued after the first](second-replay-ends-later-grants.md)
 - [The replay of a longer export kept the shorter one's audit retention](second-replay-keeps-earlier-retention.md)
 - [Below format 4, a second replay repeated removals and ended later access](second-replay-repeats-unaudited-removals.md)
+- [A second replay skipped a deny rule that the first could not put](second-replay-skips-deny-rule.md)
 - [After two replays, an import gave a revoked subject its rows](second-replay-skips-import-block.md)
 - [A second replay suspended a reinstated subject](second-replay-suspends-again.md)
+- [A second restore with `--until` ended silently at the first one](second-until-ends-at-first-restore.md)
 - [A person approved their own request in another letter case](self-approval-in-other-case.md)
+- [The manual's registration of the servlet filter left every WebSocket unchecked](servlet-filter-misses-websockets.md)
 - [The end of a session restarted a PostgreSQL server that was process 1](session-end-restarts-postgresql.md)
 - [A session ends after the acknowledgement of its revoke (open)](session-ends-after-its-revoke.md)
 - [A stall near a takeover ended a valid session](session-ends-at-takeover.md)
 - [A session that started just before a takeover ended as `EXPIRED` if Explain was slow](session-expires-after-slow-explain.md)
 - [A session outlived a revoke by 2.3 s after earlier connection resets](session-extra-timeout-never-decays.md)
+- [After a step ahead of the witnesses, a session outlasted the checks](session-ignores-covered-step.md)
 - [A session ended although a scheduled grant started just before its expiry](session-misses-short-overlap.md)
 - [A session with a long grace period ran past a known expiry](session-outlives-known-expiry.md)
 - [A suspended user's own session ran for the grace period](session-outlives-own-suspension.md)
 - [The sessions' watches kept the replicas saturated after a fault](session-watches-saturate-replicas.md)
 - [A session without a standby ended late when its site's replicas were cut off](session-without-standby-ends-late.md)
+- [Open: an action set with the name of a denied action blocks a file](set-name-blocks-a-deny-rule.md)
+- [No replica started with two Kubernetes clusters that have the default issuer](shared-kubernetes-issuer-stops-replicas.md)
 - [Two clients sent the same refresh token](shared-token-source-refreshes-twice.md)
 - [Checks failed at a shedding replica while another site was idle](shed-checks-stay-in-site.md)
 - [An admitted step or a past freeze shifted the step limits](shifted-step-limits.md)
+- [Open: short freezes of one machine at a time add up to a step](short-freezes-accumulate.md)
 - [The replay of a shorter export undid a repeated rename](shorter-replay-undoes-rename.md)
 - [A graceful stop closed JSON connections without notice](shutdown-close-unannounced.md)
 - [A graceful stop reset a valid gRPC call](shutdown-exposes-replayed-reset.md)
@@ -391,6 +537,7 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [A silent identity provider blocked calls and `Close`](silent-provider-blocks-calls.md)
 - [A broken link excluded healthy voters](site-link-excludes-healthy-voters.md)
 - [Checks waited for the hedge budget at the loss of their site](site-loss-delays-checks.md)
+- [Slewed ticks could raise a baseline above true time](slewed-ticks-raise-baseline.md)
 - [A slow check ended a valid session early](slow-check-ends-session.md)
 - [One slow disk made every cold start time out](slow-disk-prevents-cold-start.md)
 - [One slow disk prevented every election](slow-disk-prevents-election.md)
@@ -398,6 +545,7 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [A killed replica took over 40 s to become ready](slow-restart-under-load.md)
 - [A slow voter beside a lost one prolongs the stall of writes (open)](slow-voter-prolongs-stall.md)
 - [A small step of all witnesses allowed expired grants](small-common-step.md)
+- [Voters that split evenly gave different answers, and an outvoted one discarded its store](split-outcomes-undetected.md)
 - [Repeated split votes left a connected majority without a leader for 20 s](split-votes-prolong-election.md)
 - [`PAMServiceName` in a `Match` block passed the SSH recipe's guard](ssh-match-block-skips-admission.md)
 - [A staged replacement made every command for its node fail](staged-node-fails-precondition.md)
@@ -409,26 +557,49 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [A stall after a reboot counted as a freeze](stall-counts-as-freeze.md)
 - [Stalled calls, health probes and reflection still escaped the memory limits](stalled-calls-outlive-token.md)
 - [A stalled SCIM creation undid the deletion of its user](stalled-creation-undoes-deletion.md)
+- [One stalled response of the storage stopped all uploads](stalled-storage-response.md)
 - [`StartSession` discarded an `Explain` that arrived in time](start-discards-late-explain.md)
 - [Status did not say that a voter waited for its sync leases](status-omits-sync-lease-wait.md)
 - [A step needed two confirmations while a voter was down](step-needs-two-confirmations.md)
+- [The cluster followed a step of three witnesses once it had lasted 2,000 times its size](step-of-three-witnesses-is-followed.md)
+- [A small step of three of five witnesses, or of three or four of six, stopped every node](step-of-three-witnesses-stops-cluster.md)
 - [The refusal of a step ended without an admin](step-refusal-ended.md)
 - [Stepped witnesses confirmed a drifting one](stepped-witnesses-confirm-drift.md)
 - [A review of reused subjects, operation IDs, sealing and early commits](storage-and-reuse-review.md)
+- [The gRPC stream interceptor ended a stream when a scheduled grant took over](stream-ends-at-takeover.md)
 - [A guarded gRPC stream with a gap ended with OK](stream-gap-looks-complete.md)
 - [A person read the reason for their own offboarding](subject-reads-offboarding-reason.md)
 - [A subordinate authority escaped its scope by sending its own certificate](subordinate-authority-scope.md)
 - [Open: a suspension from before the upgrade stays exact](suspension-from-format3-is-exact.md)
+- [A suspension did not cross between a person and the subject of its token](suspension-of-token-name-misses-person.md)
 - [The retry of a SCIM user's suspension returned another report](suspension-retry-changes-report.md)
 - [With a site down, a change to `may-freeze` stops the cluster](sync-leases-start-with-three-voters.md)
+- [`node sync` could leave a `config.json` that the replica cannot read](sync-makes-config-unreadable.md)
+- [`--take-ownership` left the memberships and grants with the former owner](take-ownership-leaves-memberships.md)
 - [A takeover ended thousands of one client's sessions](takeover-ends-many-sessions.md)
 - [Leaving one of two teams ends requested access](team-move-ends-requested-access.md)
+- [A tenant's issuer joined the groups of a tenant whose prefix started with its own](tenant-prefixes-overlap.md)
 - [A candidate led one term twice, and an acknowledged revoke was lost](term-led-twice.md)
+- [Terraform gave a leaver's rights to the next user of its name after drift or a changed key](terraform-drift-accepts-a-reuse.md)
+- [In Terraform, an ended membership removed a later one](terraform-ended-shift-removes-current-shift.md)
+- [In Terraform, an invalid pattern destroyed the working grant](terraform-invalid-pattern-destroys-grant.md)
+- [Terraform lifted a deny rule while it renamed it](terraform-lifts-renamed-deny-rule.md)
+- [Terraform created two deny rules with one name](terraform-overwrites-deny-rule-of-same-name.md)
+- [A Terraform plan did not warn that removing a requester ends running access](terraform-plan-omits-end-of-running-access.md)
+- [Open: Terraform gives a leaver's rights to the next user of its name when it creates an object again](terraform-recreation-accepts-a-reuse.md)
+- [Terraform refused a grant beside one with a shorter `ttl`](terraform-refuses-a-longer-grant.md)
+- [After an unknown outcome, Terraform's `destroy` left memberships and roles](terraform-unknown-outcome-leaves-a-role.md)
+- [A Terraform update left neither object](terraform-update-exceeds-authority.md)
+- [A test's `context` altered dates and numbers with leading zeros](test-context-alters-text.md)
 - [Rolling freezes stopped six voters for 7 s](thawed-voter-is-a-third-fault.md)
+- [After three freezes, checks allowed an expired grant](three-freezes-confirm-old-evidence.md)
 - [Three or more memory images serve their old state (open)](three-images-serve-old-state.md)
 - [Three witnesses agree on a wrong time (partly fixed)](three-wrong-witnesses.md)
+- [Any caller could make a replica compile a huge ticket pattern](ticket-pattern-compiled-before-its-limit.md)
+- [A requester stalled every revoke with an accepted ticket pattern](ticket-pattern-stalls-apply.md)
 - [`UseTokenFile` discarded its token while the file was rewritten](token-file-rewrite-fails-calls.md)
 - [A group at the identity provider had the roles of a certificates' group](token-group-has-certificate-roles.md)
+- [Open: a name from a token joins its person with the next SCIM user of that name](token-name-joins-its-next-user.md)
 - [A copied ID token stayed valid after the sign-out](token-outlives-logout.md)
 - [`UseTokenSource` sent an expired ID token](token-source-sends-expired-token.md)
 - [A user's other spelling escaped the rules of suspension and reuse](token-spelling-escapes-directory-rules.md)
@@ -450,26 +621,45 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [Eight observations under load without a proven cause](unexplained-load-observations.md)
 - [Unfinished gRPC checks on an event loop were charged to nobody](unfinished-loop-calls-uncharged.md)
 - [A returning replica could start an unneeded cold start](unneeded-cold-start.md)
+- [Session streams whose client did not read exhausted a replica's memory](unread-session-streams-exhaust-memory.md)
+- [One unread response made a replica refuse every caller](unread-write-response-refuses-others.md)
+- [A restore ignored an unreadable part with the newest entries](unreadable-part-ends-restore-early.md)
 - [A CA file that could not be recorded kept its earlier scope](unrecordable-scope-never-applies.md)
 - [An unrelated group's deletion ended valid sessions](unrelated-change-ends-sessions.md)
+- [A restore to a time silently ended at an earlier recovery](until-follows-abandoned-history.md)
+- [`--until` refused a directory whose follower had continued through a restore](until-refuses-directory-after-restore.md)
+- [The update hook admitted a second release while the first restarted its check replicas](update-hook-ignores-check-replicas.md)
+- [Open: the update hook admits a second release if the first one's check replica restarts for over 2 minutes](update-hook-misses-a-slow-restart.md)
+- [The upgrade joined two accounts without extending the suspension of one](upgrade-joins-accounts-without-suspension.md)
+- [The first activation of a user from before format 5 made its rights dormant](upgrade-makes-first-activation-dormant.md)
+- [A suspension of a deleted account from before format 5 missed the present one](upgrade-omits-deleted-account.md)
+- [The upgrade ended the grants of only about 32,000 letter cases](upgrade-runs-out-of-positions.md)
+- [The upgrade did not extend a suspension if SCIM had ever activated the user](upgrade-skips-suspension-after-activation.md)
+- [The upgrade did not extend the suspension of a user that version 0.2.0 had deleted](upgrade-skips-user-deleted-in-format-2.md)
+- [The upgrade suspended the link of a user whom an admin had reinstated](upgrade-suspends-link-of-reinstated-user.md)
+- [An upgraded agent failed every check with a context on replicas of version 0.4.0](upgraded-agent-sends-context-to-old-replica.md)
 - [An upgraded node refused the retry of an executed write](upgraded-node-refuses-retry.md)
+- [A second account of a user from before format 5 was another person](upgraded-user-misses-second-account.md)
+- [One unrelated deny rule ended every request in the Go middleware](url-check-scans-every-rule.md)
+- [Another spelling of a path evaded a deny rule behind every proxy](url-spelling-evades-deny-rule.md)
 - [`audit verify --complete` accepted an export without its start](verify-accepts-removed-start.md)
+- [`backup verify` of a bucket failed while the follower ran](verify-fails-beside-upload.md)
+- [`backup verify` accepted a directory that `backup restore` refused](verify-ignores-audit-archive.md)
 - [A very fast voter ended credentials early on all five](very-fast-voter-expires-credentials.md)
 - [A void approval counted again](void-approval-counts-again.md)
 - [Three reboots admitted a step if the other two voters were late](wait-for-lost-baseline-times-out.md)
-- [Cases that a client or a node cannot recognize](cases-with-equal-inputs.md)
-- [A lookup omitted a path while writes stalled](lookup-omits-path-in-stall.md)
-- [One audit record exceeded gRPC's default message size](audit-record-exceeds-message-limit.md)
 - [A watch's cursor expired after 128 MiB of audit records](watch-cursor-expires-early.md)
 - [A watch ended when its first token expired](watch-ends-with-first-token.md)
 - [A watch could not start while a site was silent](watch-fails-with-silent-site.md)
 - [A watcher missed the expiry of a membership](watch-misses-membership-expiry.md)
+- [The manual's rules for a watch kept a connection open after a scheduled deny rule had started](watch-rules-miss-scheduled-deny-rule.md)
 - [Watches took all streams of a connection](watches-exhaust-connection.md)
 - [The webhook kept retrying on a silent HTTP/2 connection](webhook-retries-on-dead-connection.md)
 - [Messages that timed out starved newer ones](webhook-timeouts-starve-new-messages.md)
+- [The SDK could not list roles, suspensions or revoked certificates on version 0.4.0](whole-list-fails-on-earlier-nodes.md)
 - [One faulty timebase disabled the step limits of all voters](wide-baseline-adopted.md)
-- [A leader that hears a hung voter keeps its leadership (open)](leader-counts-hung-voter.md)
-- [A stream check's interval ended before the call began](narrowed-interval-as-arrival-bound.md)
 - [A check that waited for its lease got a needlessly wide interval](wide-interval-after-lease-gap.md)
+- [An interrupted `apply` left a wider action set under an entitlement's former terms](wider-set-precedes-entitlement-update.md)
 - [A restart directly after that of the witness lost the baseline](witness-restart-invalidates-saved-baseline.md)
+- [A gRPC client got an error for a batch that had taken effect](write-response-exceeds-message-limit.md)
 - [One young memory image undid a revoke](young-image-undoes-revoke.md)
