@@ -30,24 +30,40 @@ var (
 	)
 )
 
+// findRefusal returns why the replica's state is not known to be the cluster's, or nil.
+func (n *Node) findRefusal() *apierror.Error {
+	switch m := n.member; {
+	case m == nil || !m.isServing():
+		return errRecovering
+	case m.divergence.MayHaveDiverged():
+		return errDiverged
+	case n.machine == nil:
+		return errInstalling
+	case !m.hasQuorum():
+		return check.ErrNoQuorum
+	case m.syncLeases.IsRestoring(n.tick):
+		return errRestoring
+	default:
+		return nil
+	}
+}
+
+// GetReleasedIndex is View.GetReleasedIndex, but does not return 0 only because the node is stopping.
+func (n *Node) GetReleasedIndex() uint64 {
+	if n.findRefusal() != nil {
+		return 0
+	}
+	return n.member.leases.GetReleasedIndex()
+}
+
 func (n *Node) publishView() {
 	n.clocks.publishTimeBounds()
 	view := View{Machine: n.machine, Summary: n.summary, Estimate: n.clocks.getEstimate(), ClockFailure: n.clocks.getClockFailure()}
 	view.SentRound, view.Floor = n.sentRound, n.summary.Floor
-	switch m := n.member; {
-	case n.stopping:
+	if view.Refusal = n.findRefusal(); n.stopping {
 		view.Refusal = ErrStopping
-	case m == nil || !m.isServing():
-		view.Refusal = errRecovering
-	case m.divergence.MayHaveDiverged():
-		view.Refusal = errDiverged
-	case n.machine == nil:
-		view.Refusal = errInstalling
-	case !m.hasQuorum():
-		view.Refusal = check.ErrNoQuorum
-	case m.syncLeases.IsRestoring(n.tick):
-		view.Refusal = errRestoring
-	default:
+	}
+	if m := n.member; view.Refusal == nil {
 		view.ReleasedIndex = m.leases.GetReleasedIndex()
 		view.ConfirmedRound, view.RoundBarrierIndex = m.leases.GetProvenRound()
 		view.AppliedIndex, view.HistoryID, view.HasConfirmers = n.summary.Index, n.summary.GetHistoryID(), n.config.HasConfirmers()

@@ -85,6 +85,8 @@ type Replica struct {
 	checkProcess CheckProcess
 	peerStatuses peerStatusExchange
 	config       protocol.Config
+	// finalReleasedIndex is 0 until the last event of Stop, after which the log no longer changes.
+	finalReleasedIndex atomic.Uint64
 	// confirmers is nil before StartConfirmations.
 	confirmers atomic.Pointer[confirmers.Endpoint]
 	// resourceStatus is nil until the first measurement.
@@ -169,7 +171,9 @@ func Start(options Options) (*Replica, error) {
 		r.node.ShareViews(func(view *protocol.View) { r.checkProcess.ShareView(view, r.witness.GetClockMapping()) })
 	}
 	r.node.Flush()
-	r.logArchiver = logarchive.NewArchiver(options.LogArchive, disk, func() uint64 { return r.node.GetView().GetReleasedIndex() })
+	r.logArchiver = logarchive.NewArchiver(options.LogArchive, disk, func() uint64 {
+		return max(r.node.GetView().GetReleasedIndex(), r.finalReleasedIndex.Load())
+	})
 	r.goroutines.Go(func() { r.logArchiver.Run(r.ctx) })
 	r.goroutines.Go(r.runTicker)
 	r.goroutines.Go(func() { removeIndexCheckpoints(options.Resources.Directory, options.Logger) })
@@ -217,7 +221,10 @@ func (r *Replica) Stop() error {
 			break
 		}
 	}
-	r.runEvent(func() { r.cancel(errStopped) })
+	r.runEvent(func() {
+		r.finalReleasedIndex.Store(r.node.GetReleasedIndex())
+		r.cancel(errStopped)
+	})
 	transportError := r.transport.Close()
 	r.goroutines.Wait()
 	return errors.Join(transportError, r.disk.Close())

@@ -38,7 +38,7 @@ func TestClusterPageAgreesWithDoctor(t *testing.T) {
 	harness.RequireNoError(t, s.cluster.Heal(t.Context()))
 	requireDiagnosis(5, "tolerates 2 more failures")
 	for _, node := range []string{"b1", "b2", "c1"} {
-		harness.RequireNoError(t, s.cluster.SetWitnessFault(t.Context(), node, witness.Fault{Offset: 3 * time.Second}))
+		harness.RequireNoError(t, s.cluster.SetWitnessFault(t.Context(), node, witness.Fault{Offset: time.Minute}))
 	}
 	requireDiagnosis(0, "0 of 5 nodes", "witnesses_stepped")
 	requireNoText(t, s.getText("#health"), "tolerates")
