@@ -171,11 +171,13 @@ func (s *diagnosisState) examineClusterTime() {
 	}
 }
 
-// getCoveredStep returns how far the decision interval in status extends beyond the intervals of all witnesses.
+// getCoveredStep returns how far the decision interval in status extends beyond the intervals of all witnesses
+// that agree with the node's own. One that has not stepped lies at the other end of the decision interval.
 func getCoveredStep(status *pb.GetStatusResponse) time.Duration {
 	var before, after []time.Duration
+	own := findPeer(status, status.GetNode()).GetInterval()
 	for _, node := range status.GetNodes() {
-		if witnessed := node.GetInterval(); witnessed != nil && status.GetInterval() != nil {
+		if witnessed := node.GetInterval(); witnessed != nil && status.GetInterval() != nil && (own == nil || !AreDisjoint(witnessed, own)) {
 			before = append(before, witnessed.GetEarliest().AsTime().Sub(status.GetInterval().GetEarliest().AsTime()))
 			after = append(after, status.GetInterval().GetLatest().AsTime().Sub(witnessed.GetLatest().AsTime()))
 		}

@@ -15,4 +15,4 @@ The timer's ticks also advance a baseline's lower bound, in case the wrong witne
 during an acceptance, so no step back could be accepted; a surviving mutant showed that (`TestAcceptedTimeAdmitsAStepBack`).
 Polling the witness for each round was rejected by reasoning: it costs a signature and a verification for each reply, and a kernel clock is behind after a freeze anyway.
 
-**Test.** `TestEvidenceOfFrozenVotersConfirmsNoWrongWitness`, `TestFrozenVotersAndASlowCounterHideNoTime`, each with a mutant.
+**Test.** `TestEvidenceOfFrozenVotersConfirmsNoWrongWitness`, `TestFrozenVotersAndASlowCounterHideNoTime`.

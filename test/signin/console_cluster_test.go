@@ -37,9 +37,14 @@ func TestClusterPageAgreesWithDoctor(t *testing.T) {
 	requireDiagnosis(4, "between them and a2, b1, b2 do not arrive", "4 of 5 nodes", "tolerates 1 more failure")
 	harness.RequireNoError(t, s.cluster.Heal(t.Context()))
 	requireDiagnosis(5, "tolerates 2 more failures")
-	for _, node := range []string{"b1", "b2", "c1"} {
-		harness.RequireNoError(t, s.cluster.SetWitnessFault(t.Context(), node, witness.Fault{Offset: time.Minute}))
+	stepThreeWitnesses := func(offset time.Duration) {
+		for _, node := range []string{"b1", "b2", "c1"} {
+			harness.RequireNoError(t, s.cluster.SetWitnessFault(t.Context(), node, witness.Fault{Offset: offset}))
+		}
 	}
+	stepThreeWitnesses(3 * time.Second)
+	requireDiagnosis(3, "3 of 5 nodes", "step_unconfirmed")
+	stepThreeWitnesses(time.Minute)
 	requireDiagnosis(0, "0 of 5 nodes", "witnesses_stepped")
 	requireNoText(t, s.getText("#health"), "tolerates")
 }
