@@ -159,6 +159,7 @@ The [glossary](../docs/glossary.md) defines the terms. An entry's figures, names
 |  | [runs-up-to-0.4.0](measurements/runs-up-to-0.4.0.md) | What did versions 0.1.0 to 0.4.0 measure, and which targets did they miss? |
 |  | [sizing-up-to-0.4.0](measurements/sizing-up-to-0.4.0.md) | How much memory and disk did those versions use? |
 |  | [cost-of-fixes](measurements/cost-of-fixes.md) | What did the bug fixes of version 0.4.0 cost together? |
+|  | [cost-of-the-fixes-in-0.6.0](measurements/cost-of-the-fixes-in-0.6.0.md) | What did the bug fixes of version 0.6.0 cost under `polaris-vm`, and where does the time go? |
 |  | [polaris-after-six-voters](measurements/polaris-after-six-voters.md) | Did six voters and confirmations slow `polaris`? |
 |  | [polaris-0.3.0-and-0.4.0](measurements/polaris-0.3.0-and-0.4.0.md) | Is version 0.4.0 slower than 0.3.0? |
 |  | [runs-of-0.5.0](measurements/runs-of-0.5.0.md) | What did each published run of version 0.5.0 measure? |
