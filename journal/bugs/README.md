@@ -125,6 +125,7 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [`doctor` omitted a refusing voter while another node was down](doctor-hides-node.md)
 - [Doctor passed although no authority could end an outage](doctor-misses-recovery-scope.md)
 - [`doctor` found no problem while three disks hung](doctor-misses-stalled-log.md)
+- [`doctor` missed a covered step of three witnesses](doctor-misses-step-of-three-witnesses.md)
 - [Doctor reported a skipped release during a supported upgrade](doctor-refuses-direct-upgrade.md)
 - [`doctor` only warned of expired server certificates](doctor-understates-expired-certificate.md)
 - [`doctor` promised a recovery to a release that cannot read the state](doctor-unsupported-format.md)
@@ -201,6 +202,7 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [Evidence from before a freeze confirmed a wrong witness](frozen-voters-as-witnesses.md)
 - [A full check index would stop every replica](full-index-panics.md)
 - [The follower's log had a gap before a new backup](gap-between-generations.md)
+- [A graceful stop left the last second of the log out of the voter's archive](graceful-stop-archives-nothing.md)
 - [A grant to everyone allowed a suspended subject](grant-to-everyone-allows-suspended.md)
 - [Explain showed the reason of a group's deletion to members and checkers](group-deletion-reason-disclosed.md)
 - [A batch of group deletions exhausted the memory of every replica](group-deletions-exhaust-memory.md)

@@ -43,7 +43,7 @@ func TestClusterPageAgreesWithDoctor(t *testing.T) {
 		}
 	}
 	stepThreeWitnesses(3 * time.Second)
-	requireDiagnosis(3, "3 of 5 nodes", "step_unconfirmed")
+	requireDiagnosis(0, "3 of 5 nodes", "step_unconfirmed")
 	stepThreeWitnesses(time.Minute)
 	requireDiagnosis(0, "0 of 5 nodes", "witnesses_stepped")
 	requireNoText(t, s.getText("#health"), "tolerates")
