@@ -136,11 +136,29 @@ func (l *Listener) acceptConnection(ctx context.Context) (*Connection, error) {
 func (l *Listener) tryAddConnection(c *Connection) *Connection {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.anonymous.Len()-min(int(l.queuedCount.Load()), maxQueuedHandshakes) >= l.anonymousLimit {
+	if l.countAnonymousConnections() >= l.anonymousLimit {
 		return l.anonymous.Front().Value.(*Connection)
 	}
 	c.acceptedAt, c.element = time.Now(), l.anonymous.PushBack(c)
 	c.rank = l.ranks.addConnection(c.hostSubject, c.acceptedAt)
+	return nil
+}
+
+// countAnonymousConnections returns the number that anonymousLimit applies to. The caller holds mutex.
+func (l *Listener) countAnonymousConnections() int {
+	return l.anonymous.Len() - min(int(l.queuedCount.Load()), maxQueuedHandshakes)
+}
+
+// findExcessConnection returns the oldest anonymous connection if it can be evicted and their number exceeds
+// anonymousLimit, and otherwise nil. Handshakes that leave the queue raise that number without a new connection.
+func (l *Listener) findExcessConnection() *Connection {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.countAnonymousConnections() > l.anonymousLimit {
+		if oldest := l.anonymous.Front().Value.(*Connection); time.Since(oldest.acceptedAt) >= minAnonymousAge {
+			return oldest
+		}
+	}
 	return nil
 }
 
@@ -157,8 +175,11 @@ func (l *Listener) listConnections() (connections []*Connection) {
 
 // CloseStaleConnections closes the connections whose certificate is refused permanently, or is about
 // to expire. A client presents its certificate only in a handshake, so it would never present the next.
-// The same holds for the token of a direct stream.
+// The same holds for the token of a direct stream. It also closes the anonymous connections that exceed their limit.
 func (l *Listener) CloseStaleConnections() {
+	for c := l.findExcessConnection(); c != nil; c = l.findExcessConnection() {
+		_ = c.Close()
+	}
 	for _, c := range l.listConnections() {
 		if time.Since(c.acceptedAt) >= minStaleAge && c.isStale() {
 			_ = c.Close()
