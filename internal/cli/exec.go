@@ -37,7 +37,7 @@ type execFlags struct {
 
 	connection             *connectionFlags
 	gracePeriod, killDelay durationValue
-	disablesTracing        bool
+	enablesTracing         bool
 }
 
 func newExecCommand() *cobra.Command {
@@ -66,8 +66,10 @@ func (f *execFlags) bindCommand(command *cobra.Command) *cobra.Command {
 	command.Flags().SortFlags = false
 	command.Flags().Var(&f.gracePeriod, "grace-period", "how long the command runs on while the cluster cannot decide; at least 1s")
 	command.Flags().Var(&f.killDelay, "kill-delay", "time between SIGTERM and SIGKILL")
-	command.Flags().BoolVar(&f.disablesTracing, "no-trace", false,
-		"do not trace the command, so that sudo and debuggers work; its descendants then survive if both grantd processes are killed")
+	command.Flags().BoolVar(&f.enablesTracing, "trace", false,
+		"end the descendants even if both grantd processes are killed at once; ptrace can shorten the command's writes, and breaks sudo")
+	command.Flags().Bool("no-trace", false, "do not trace the command, which is the default")
+	command.MarkFlagsMutuallyExclusive("trace", "no-trace")
 	f.connection = addConnectionFlags(command)
 	disableFileCompletion(command)
 	validateOperands := command.Args
@@ -117,10 +119,10 @@ func (f *execFlags) runSupervisor(
 		return 0, cmp.Or(context.Cause(parent), err)
 	}
 	defer cancel()
-	self.DisableTracing = f.disablesTracing
+	self.EnableTracing = f.enablesTracing
 	exitCode, err = self.RunCommand(ctx, arguments, func() time.Duration { return limitKillDelay(killDelay, context.Cause(ctx)) })
 	if errors.Is(err, supervisor.ErrTrace) {
-		err = fmt.Errorf("%w; if this host forbids ptrace or the command is set-user-ID, pass --no-trace", err)
+		err = fmt.Errorf("%w; if this host forbids ptrace or the command is set-user-ID, omit --trace", err)
 	}
 	return exitCode, err
 }

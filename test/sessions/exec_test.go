@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -83,6 +84,8 @@ func TestExecExitCodes(t *testing.T) {
 	f.startExec("sh", "-c", "setsid sleep 120 & exit 7").requireExit(7, "")
 	f.startExec("sh", "-c", "kill -KILL $$").requireExit(137, "")
 	f.startExec(f.getExecArguments(nil, "echo", "nested")...).requireExit(0, "nested")
+	traced := f.getExecArguments([]string{"--trace"}, f.getExecArguments([]string{"--trace"}, "echo", "nested")...)
+	startProgram(t, traced...).requireExit(0, "nested")
 	f.startExec("grantd-no-such-command").requireExit(127, "not found")
 	f.startExec(f.cluster.CAFile).requireExit(126, "permission denied")
 	f.startExec().requireExit(2, "a command is required")
@@ -93,10 +96,20 @@ func TestExecExitCodes(t *testing.T) {
 	startProgram(t, withDescriptor...).requireExit(0, "inherited")
 }
 
+// A tracer makes even an ignored signal interrupt a blocking write, which then returns a short count.
+func TestIgnoredSignalDoesNotShortenAWriteOfTheCommand(t *testing.T) {
+	t.Parallel()
+	const script = `perl -e 'print STDERR "$$\n"; print STDERR "wrote ", syswrite(STDOUT, "x" x 1000000), "\n"' 2>"$0" | {
+		head -c 1 >/dev/null; kill -WINCH "$(cat "$0")"; sleep 0.2; cat >/dev/null; cat "$0"; }`
+	f := newFixture(t, harness.GetSharedCluster(t))
+	f.grantAccess(time.Hour)
+	f.startExec("sh", "-c", script, filepath.Join(t.TempDir(), "messages")).requireExit(0, "wrote 1000000\n")
+}
+
 func TestExecEndsTheProcessTree(t *testing.T) {
 	t.Parallel()
-	startDaemon := func(f *fixture) (p *program, supervisorID int) {
-		p = f.startExec("sh", "-c", daemonScript)
+	startDaemon := func(f *fixture, flags ...string) (p *program, supervisorID int) {
+		p = startProgram(f.t, f.getExecArguments(append(flags, "--grace-period", "60s"), "sh", "-c", daemonScript)...)
 		_, err := fmt.Sscanf(p.waitForLine("supervisor"), "supervisor %d.", &supervisorID)
 		harness.RequireNoError(f.t, err)
 		return p, supervisorID
@@ -133,7 +146,7 @@ func TestExecEndsTheProcessTree(t *testing.T) {
 		},
 		"killed exec and supervisor": func(f *fixture) {
 			f.grantAccess(time.Hour)
-			p, supervisorID := startDaemon(f)
+			p, supervisorID := startDaemon(f, "--trace")
 			// The stop keeps exec from reacting between the two kills.
 			harness.RequireNoError(f.t, p.command.Process.Signal(syscall.SIGSTOP))
 			_, err := syscall.Wait4(p.command.Process.Pid, nil, syscall.WUNTRACED, nil)

@@ -19,7 +19,7 @@ func TestKnownIssueUntracedDescendantOutlivesBothProcessesOfExec(t *testing.T) {
 	const script = `setsid timeout 60 sh -c 'echo "supervisor $1."; until [ -e "$0" ]; do sleep 0.1; done; echo survived' "$0" $PPID & wait`
 	f, signalPath := newFixture(t, harness.GetSharedCluster(t)), filepath.Join(t.TempDir(), "killed")
 	f.grantAccess(time.Hour)
-	p := startProgram(t, f.getExecArguments([]string{"--no-trace", "--grace-period", "60s"}, "sh", "-c", script, signalPath)...)
+	p := startProgram(t, f.getExecArguments([]string{"--grace-period", "60s"}, "sh", "-c", script, signalPath)...)
 	var supervisorID int
 	_, err := fmt.Sscanf(p.waitForLine("supervisor"), "supervisor %d.", &supervisorID)
 	testutil.RequireNoError(t, err)

@@ -55,6 +55,39 @@ func TestSSHKeepsTheRulesOfTheHost(t *testing.T) {
 	}
 }
 
+func TestSSHRefusesAnAccountThatCanStartProcessesElsewhere(t *testing.T) {
+	_, h, _ := startElevatedHost(t, "login", "ssh/web1")
+	const program, systemctl = "#!/bin/sh\n", "#!/bin/sh\n[ $5 = user@61001.service ] && cat /etc/load-state\n"
+	// Each step adds one file to those of the earlier steps.
+	for _, step := range []struct{ file, content, refusal string }{
+		{"etc/cron.deny", "bob\nalice\n", ""},
+		{"bin/crontab", program, ""},
+		{"etc/cron.deny", "alice2\n", "may use cron"},
+		{"etc/cron.allow", "bob\n alice \n", "may use cron"},
+		{"etc/cron.allow", "alice2\n", ""},
+		{"etc/at.deny", "alice\n", ""},
+		{"bin/at", program, ""},
+		{"etc/at.deny", "", "may use at"},
+		{"etc/at.allow", "", ""},
+		{"bin/systemctl", systemctl, ""},
+		{"etc/run-systemd/system/unit", "", "may use systemd-run --user"},
+		{"etc/load-state", "loaded\n", "may use systemd-run --user"},
+		{"etc/load-state", "masked\n", ""},
+		{"etc/group", "tty:*:5:\ndocker:*:900:bob\n", ""},
+		{"etc/group", "tty:*:5:\ndocker:*:900:bob,alice\n", "the group docker"},
+	} {
+		t.Logf("%s with %q", step.file, step.content)
+		path := filepath.Join(h.directory, step.file)
+		harness.RequireNoError(t, os.MkdirAll(filepath.Dir(path), 0o755))
+		harness.RequireNoError(t, os.WriteFile(path, []byte(step.content), 0o755))
+		if login := h.startSSH("alice", "echo admitted"); step.refusal == "" {
+			login.requireExit(0, "admitted")
+		} else {
+			login.requireExit(255, step.refusal)
+		}
+	}
+}
+
 func TestSSHChecksEveryAuthenticationMethod(t *testing.T) {
 	f, h, grant := startElevatedHost(t, "login", "ssh/web1")
 	startShell := func(method string) *program {

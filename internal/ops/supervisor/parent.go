@@ -4,7 +4,7 @@
 // relays signals. Its child, the supervisor, has a process group of its own, which neither the
 // terminal nor a kill of the job reaches, and starts the command in the parent's group. Both are
 // subreapers, so a daemon stays their descendant, and each kills the tree when the other exits.
-// The supervisor also traces the tree, so that the kernel kills it if both are killed at once.
+// On request, the supervisor also traces the tree, so that the kernel kills it if both are killed at once.
 package supervisor
 
 import (

@@ -23,9 +23,9 @@ var ErrParentExited = errors.New("the command was ended because its parent proce
 
 // Supervisor is the process that RunParent starts.
 type Supervisor struct {
-	// DisableTracing lets the command use a debugger and, under an account other than root, gain privileges. It is
-	// off by default, because descendants then survive if both processes are killed. See journal/decisions/exec-tracing.md.
-	DisableTracing bool
+	// EnableTracing makes the kernel kill the descendants if both processes are killed at once. It is off by default, because
+	// ignored signals then interrupt the command's system calls, and debuggers and sudo fail. See journal/decisions/exec-tracing.md.
+	EnableTracing bool
 
 	mode         Mode
 	processGroup int
@@ -129,9 +129,9 @@ func (s *Supervisor) startCommand(ctx context.Context, arguments []string) (*pro
 	command.Stdout = os.Stdout
 	command.Stderr = os.Stderr
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pgid: s.processGroup, Pdeathsig: unix.SIGKILL}
-	start := startTraced
-	if s.DisableTracing || hasTracer() {
-		start = (*exec.Cmd).Start
+	start := (*exec.Cmd).Start
+	if s.EnableTracing && !hasTracer() {
+		start = startTraced
 	}
 	tree, err := startTree(command, start)
 	if err != nil {

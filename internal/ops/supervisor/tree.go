@@ -49,24 +49,28 @@ func startTree(root *exec.Cmd, start func(*exec.Cmd) error) (*processTree, error
 			tree.rootID = root.Process.Pid
 		}
 		if started <- err; err == nil {
-			tree.reapProcesses()
+			tree.reapProcesses(root.SysProcAttr.Ptrace)
 		}
 	}()
 	return tree, <-started
 }
 
-// reapProcesses returns when no descendant is left.
-func (t *processTree) reapProcesses() {
+// reapProcesses returns when no descendant is left. With isTraced it also reaps every thread, too many for a search after each.
+func (t *processTree) reapProcesses(isTraced bool) {
 	for rootID := t.rootID; ; {
 		var status unix.WaitStatus
 		id, err := unix.Wait4(-1, &status, unix.WALL, nil)
 		switch {
 		case errors.Is(err, unix.ECHILD):
 			return
+		case status.Stopped() && t.isKilling.Load():
+			_ = unix.Kill(id, unix.SIGKILL) // Each new tracee stops before its first instruction, so none escapes by forking.
+			resumeTracee(id, status)
+			continue
 		case status.Stopped():
 			resumeTracee(id, status)
 			continue
-		case t.isKilling.Load():
+		case t.isKilling.Load() && !isTraced:
 			killNewestDescendants()
 		}
 		if id == rootID {

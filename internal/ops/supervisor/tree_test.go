@@ -16,8 +16,8 @@ import (
 // scriptVariable makes the test binary a parent or a supervisor of that shell script. The end of descriptor 3 ends its context.
 const scriptVariable = "GRANTD_TEST_SUPERVISED_SCRIPT"
 
-// untracedVariable selects DisableTracing.
-const untracedVariable = "GRANTD_TEST_UNTRACED"
+// tracedVariable selects EnableTracing.
+const tracedVariable = "GRANTD_TEST_TRACED"
 
 func TestMain(m *testing.M) {
 	if len(os.Args) == 2 && os.Args[1] == "filter" {
@@ -36,7 +36,7 @@ func superviseScript(script string) (exitCode int) {
 		exitCode, _ = RunParent(ModeCommand)
 		return exitCode
 	}
-	self.DisableTracing = os.Getenv(untracedVariable) == "true"
+	self.EnableTracing = os.Getenv(tracedVariable) == "true"
 	ctx, cancel := context.WithCancel(self.WatchParent(context.Background()))
 	go func() {
 		defer cancel()
@@ -80,9 +80,9 @@ func runScript(t *testing.T, wrapper, script, cancelLine string) string {
 // requireOutput runs runScript with and without tracing.
 func requireOutput(t *testing.T, wrapper, script, cancelLine, expected string) {
 	t.Helper()
-	for _, isUntraced := range []string{"false", "true"} {
-		t.Setenv(untracedVariable, isUntraced)
-		testutil.RequireEqual(t, "output with DisableTracing "+isUntraced, runScript(t, wrapper, script, cancelLine), expected)
+	for _, isTraced := range []string{"false", "true"} {
+		t.Setenv(tracedVariable, isTraced)
+		testutil.RequireEqual(t, "output with EnableTracing "+isTraced, runScript(t, wrapper, script, cancelLine), expected)
 	}
 }
 
