@@ -117,7 +117,9 @@ type LogSegmentHeader struct {
 	// The node's time floor when it signed the segment, which is at least the floor of the last entry.
 	FloorUnixNanos int64 `protobuf:"fixed64,7,opt,name=floor_unix_nanos,json=floorUnixNanos,proto3" json:"floor_unix_nanos,omitempty"`
 	// The state's outcome hash after the last entry, or 0 if the node had already applied later entries.
-	OutcomeHash   uint64 `protobuf:"fixed64,8,opt,name=outcome_hash,json=outcomeHash,proto3" json:"outcome_hash,omitempty"`
+	OutcomeHash uint64 `protobuf:"fixed64,8,opt,name=outcome_hash,json=outcomeHash,proto3" json:"outcome_hash,omitempty"`
+	// Absent before version 0.6.0, and empty if no restore has lowered the floor of the node's state.
+	FloorLowering *FloorLowering `protobuf:"bytes,9,opt,name=floor_lowering,json=floorLowering,proto3" json:"floor_lowering,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -208,6 +210,68 @@ func (x *LogSegmentHeader) GetOutcomeHash() uint64 {
 	return 0
 }
 
+func (x *LogSegmentHeader) GetFloorLowering() *FloorLowering {
+	if x != nil {
+		return x.FloorLowering
+	}
+	return nil
+}
+
+// FloorLowering describes the last restore that lowered the time floor of a state.
+type FloorLowering struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The time of that restore by the corrected clocks.
+	LoweredUnixNanos int64 `protobuf:"fixed64,1,opt,name=lowered_unix_nanos,json=loweredUnixNanos,proto3" json:"lowered_unix_nanos,omitempty"`
+	// The highest floor that any such restore has lowered.
+	WrongFloorUnixNanos int64 `protobuf:"fixed64,2,opt,name=wrong_floor_unix_nanos,json=wrongFloorUnixNanos,proto3" json:"wrong_floor_unix_nanos,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *FloorLowering) Reset() {
+	*x = FloorLowering{}
+	mi := &file_grantd_wire_v1_backup_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FloorLowering) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FloorLowering) ProtoMessage() {}
+
+func (x *FloorLowering) ProtoReflect() protoreflect.Message {
+	mi := &file_grantd_wire_v1_backup_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FloorLowering.ProtoReflect.Descriptor instead.
+func (*FloorLowering) Descriptor() ([]byte, []int) {
+	return file_grantd_wire_v1_backup_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *FloorLowering) GetLoweredUnixNanos() int64 {
+	if x != nil {
+		return x.LoweredUnixNanos
+	}
+	return 0
+}
+
+func (x *FloorLowering) GetWrongFloorUnixNanos() int64 {
+	if x != nil {
+		return x.WrongFloorUnixNanos
+	}
+	return 0
+}
+
 // RestoreRecord is the log entry with which a restore founds a new cluster. Only log archives contain it.
 type RestoreRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -224,7 +288,7 @@ type RestoreRecord struct {
 
 func (x *RestoreRecord) Reset() {
 	*x = RestoreRecord{}
-	mi := &file_grantd_wire_v1_backup_proto_msgTypes[2]
+	mi := &file_grantd_wire_v1_backup_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -236,7 +300,7 @@ func (x *RestoreRecord) String() string {
 func (*RestoreRecord) ProtoMessage() {}
 
 func (x *RestoreRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_backup_proto_msgTypes[2]
+	mi := &file_grantd_wire_v1_backup_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -249,7 +313,7 @@ func (x *RestoreRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRecord.ProtoReflect.Descriptor instead.
 func (*RestoreRecord) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_backup_proto_rawDescGZIP(), []int{2}
+	return file_grantd_wire_v1_backup_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RestoreRecord) GetClusterId() string {
@@ -300,7 +364,7 @@ const file_grantd_wire_v1_backup_proto_rawDesc = "" +
 	"\fhas_log_tail\x18\x04 \x01(\bR\n" +
 	"hasLogTail\x12\x1d\n" +
 	"\n" +
-	"signer_key\x18\x05 \x01(\fR\tsignerKey\"\xc2\x02\n" +
+	"signer_key\x18\x05 \x01(\fR\tsignerKey\"\x88\x03\n" +
 	"\x10LogSegmentHeader\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -311,7 +375,11 @@ const file_grantd_wire_v1_backup_proto_rawDesc = "" +
 	"\bprevious\x18\x05 \x01(\v2\x1b.grantd.wire.v1.LogPositionR\bprevious\x12/\n" +
 	"\x04last\x18\x06 \x01(\v2\x1b.grantd.wire.v1.LogPositionR\x04last\x12(\n" +
 	"\x10floor_unix_nanos\x18\a \x01(\x10R\x0efloorUnixNanos\x12!\n" +
-	"\foutcome_hash\x18\b \x01(\x06R\voutcomeHash\"\xe8\x01\n" +
+	"\foutcome_hash\x18\b \x01(\x06R\voutcomeHash\x12D\n" +
+	"\x0efloor_lowering\x18\t \x01(\v2\x1d.grantd.wire.v1.FloorLoweringR\rfloorLowering\"r\n" +
+	"\rFloorLowering\x12,\n" +
+	"\x12lowered_unix_nanos\x18\x01 \x01(\x10R\x10loweredUnixNanos\x123\n" +
+	"\x16wrong_floor_unix_nanos\x18\x02 \x01(\x10R\x13wrongFloorUnixNanos\"\xe8\x01\n" +
 	"\rRestoreRecord\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12%\n" +
@@ -332,27 +400,29 @@ func file_grantd_wire_v1_backup_proto_rawDescGZIP() []byte {
 	return file_grantd_wire_v1_backup_proto_rawDescData
 }
 
-var file_grantd_wire_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_grantd_wire_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_grantd_wire_v1_backup_proto_goTypes = []any{
 	(*BackupHeader)(nil),                 // 0: grantd.wire.v1.BackupHeader
 	(*LogSegmentHeader)(nil),             // 1: grantd.wire.v1.LogSegmentHeader
-	(*RestoreRecord)(nil),                // 2: grantd.wire.v1.RestoreRecord
-	(*LogPosition)(nil),                  // 3: grantd.wire.v1.LogPosition
-	(*grantdv1.Node)(nil),                // 4: grantd.v1.Node
-	(*Caller)(nil),                       // 5: grantd.wire.v1.Caller
-	(*grantdv1.ServerKeyRetirement)(nil), // 6: grantd.v1.ServerKeyRetirement
+	(*FloorLowering)(nil),                // 2: grantd.wire.v1.FloorLowering
+	(*RestoreRecord)(nil),                // 3: grantd.wire.v1.RestoreRecord
+	(*LogPosition)(nil),                  // 4: grantd.wire.v1.LogPosition
+	(*grantdv1.Node)(nil),                // 5: grantd.v1.Node
+	(*Caller)(nil),                       // 6: grantd.wire.v1.Caller
+	(*grantdv1.ServerKeyRetirement)(nil), // 7: grantd.v1.ServerKeyRetirement
 }
 var file_grantd_wire_v1_backup_proto_depIdxs = []int32{
-	3, // 0: grantd.wire.v1.LogSegmentHeader.previous:type_name -> grantd.wire.v1.LogPosition
-	3, // 1: grantd.wire.v1.LogSegmentHeader.last:type_name -> grantd.wire.v1.LogPosition
-	4, // 2: grantd.wire.v1.RestoreRecord.nodes:type_name -> grantd.v1.Node
-	5, // 3: grantd.wire.v1.RestoreRecord.admin:type_name -> grantd.wire.v1.Caller
-	6, // 4: grantd.wire.v1.RestoreRecord.retirements:type_name -> grantd.v1.ServerKeyRetirement
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	4, // 0: grantd.wire.v1.LogSegmentHeader.previous:type_name -> grantd.wire.v1.LogPosition
+	4, // 1: grantd.wire.v1.LogSegmentHeader.last:type_name -> grantd.wire.v1.LogPosition
+	2, // 2: grantd.wire.v1.LogSegmentHeader.floor_lowering:type_name -> grantd.wire.v1.FloorLowering
+	5, // 3: grantd.wire.v1.RestoreRecord.nodes:type_name -> grantd.v1.Node
+	6, // 4: grantd.wire.v1.RestoreRecord.admin:type_name -> grantd.wire.v1.Caller
+	7, // 5: grantd.wire.v1.RestoreRecord.retirements:type_name -> grantd.v1.ServerKeyRetirement
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_grantd_wire_v1_backup_proto_init() }
@@ -368,7 +438,7 @@ func file_grantd_wire_v1_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_grantd_wire_v1_backup_proto_rawDesc), len(file_grantd_wire_v1_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,7 +1,8 @@
-# Open: with `log_archive_directory`, the entries of a wrong time outrank the history after a lowered floor
+# With `log_archive_directory`, the entries of a wrong time outranked the history after a lowered floor
 
 - **Found by:** a model that tested the changes since version 0.5.0.
-- **Symptom:** while the old files remain and true time is before the wrong one, `confirm-disks --archive` refuses current disks, and a new backup needs `--log-end` with that archive. A backup from the wrong time is accepted without any later entry, including revocations.
-- **Cause:** `precedesState` and `FindNewestHeader` order histories by their floors.
-- **Why it was not fixed:** no fix was attempted. If the restore moved the voter's old files aside, a repetition with that directory as `--archive` would silently lack their entries. A safe fix needs a signed record in the archive that ends the old history, which changes its format. An operator avoids it by moving the directory's files away before the restored voters start.
-- **Test:** `TestKnownIssueEntriesOfAWrongTimeOutrankTheHistoryAfterALoweredFloor` is expected to fail.
+- **Symptom:** while the old files remained and true time was before the wrong one, `confirm-disks --archive` refused current disks, and a new backup needed `--log-end` with that archive. A backup from the wrong time was accepted without any later entry, including revocations.
+- **Cause:** `precedesState` and `FindNewestHeader` ordered histories by their floors alone.
+- **Fix:** each segment's signed header states when the signer's floor was last lowered, and from which floor. The state already had both times, as the cutoff for tokens. A file with a later lowering than the state never counts as earlier. A file of another cluster with an earlier lowering counts as earlier up to the wrong floor. Moving the old files aside was rejected, because a repeated restore would silently lack their entries.
+- **Cost:** a new field in `LogSegmentHeader`, which version 0.5.0 ignores. That version's files lack it, and are still ordered by their floors.
+- **Test:** `TestHistoryAfterALoweredFloorOutranksTheEntriesOfTheWrongTime`, `TestLoweredFloorHidesNoLaterFile`.

@@ -71,8 +71,9 @@ type LogReport struct {
 }
 
 func (l *loader) findChain(sources []logarchive.Source, clusterID string, end *logarchive.End) (*logarchive.Chain, error) {
+	summary := l.disk.GetMachine().GetSummary()
 	return logarchive.FindChain(sources, logarchive.Query{
-		ClusterID: clusterID, Start: l.disk.GetAppliedPosition(), Floor: l.disk.GetMachine().GetSummary().Floor,
+		ClusterID: clusterID, Start: l.disk.GetAppliedPosition(), Floor: summary.Floor, FloorLowering: summary.Access.Tokens.GetFloorLowering(),
 		IsTrusted: l.policy.isTrusted, End: end,
 	})
 }

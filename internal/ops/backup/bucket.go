@@ -2,7 +2,6 @@ package backup
 
 import (
 	"bufio"
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -80,32 +79,6 @@ func (u *uploader) checkNewestGeneration(localNumbers []int) error {
 		remote.Backup.ClusterID,
 		errForeignPrefix,
 	)
-}
-
-// waitForBucket lets a directory without a generation continue the bucket, as after the loss of its machine.
-func (f *follower) waitForBucket(ctx context.Context) error {
-	if f.Once {
-		return f.adoptBucket()
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	return f.repeatStep(ctx, "list the bucket", func(context.Context) error {
-		err := f.adoptBucket()
-		if err == nil {
-			cancel()
-		}
-		return err
-	}, uploadInterval, maxUploadRetryDelay)
-}
-
-// adoptBucket continues the numbers of the generations.
-func (f *follower) adoptBucket() error {
-	number, newest, err := f.uploader.readNewestManifest()
-	if err != nil || number == 0 {
-		return err
-	}
-	f.adopted, f.adoptedNumber = &newest.Backup, number
-	return nil
 }
 
 // continueBucket requires that first, the directory's first backup, has the adopted history.

@@ -114,13 +114,13 @@ func Follow(ctx context.Context, cluster Cluster, options FollowOptions) (err er
 		return err
 	}
 	defer func() { f.current.closeLog() }()
-	if f.current == nil && f.uploader != nil {
-		if err := f.waitForBucket(ctx); err != nil || ctx.Err() != nil {
-			return err
-		}
-	}
 	if f.audit, err = auditarchive.OpenMirror(filepath.Join(f.Directory, auditarchive.DirectoryName), f.Logger); err != nil {
 		return err
+	}
+	if f.uploader != nil {
+		if err := f.joinBucket(ctx); err != nil || ctx.Err() != nil {
+			return err
+		}
 	}
 	if f.Once {
 		for _, step := range []func(context.Context) error{
@@ -134,10 +134,7 @@ func Follow(ctx context.Context, cluster Cluster, options FollowOptions) (err er
 		return nil
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return f.repeatStep(ctx, "copy the log", f.copyLog, logPollInterval, logPollInterval) })
-	group.Go(func() error {
-		return f.repeatStep(ctx, "take a backup", f.renewBackup, logPollInterval, maxBackupRetryDelay)
-	})
+	f.startCopying(ctx, group)
 	group.Go(func() error {
 		return f.repeatStep(ctx, "copy the audit archive", f.copyAuditSegments, auditPollInterval, auditPollInterval)
 	})
@@ -154,6 +151,14 @@ func Follow(ctx context.Context, cluster Cluster, options FollowOptions) (err er
 		return f.repeatStep(ctx, "delete old backups", f.deleteOldGenerations, uploadInterval, maxBackupRetryDelay)
 	})
 	return group.Wait()
+}
+
+// startCopying runs in group the steps that keep the directory's backups and log current.
+func (f *follower) startCopying(ctx context.Context, group *errgroup.Group) {
+	group.Go(func() error { return f.repeatStep(ctx, "copy the log", f.copyLog, logPollInterval, logPollInterval) })
+	group.Go(func() error {
+		return f.repeatStep(ctx, "take a backup", f.renewBackup, logPollInterval, maxBackupRetryDelay)
+	})
 }
 
 func lockDirectory(path string) (io.Closer, error) {

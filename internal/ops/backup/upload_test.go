@@ -67,6 +67,7 @@ func TestUpload(t *testing.T) {
 		"an outage deletes nothing and is reported": checkOutage,
 		"a backup's failure loses no entry":         checkFailedBackupUpload,
 		"a new directory continues the bucket":      checkNewDirectory,
+		"a new directory copies during an outage":   checkNewDirectoryDuringOutage,
 		"a new directory fills an audit gap":        checkAuditGapIsFilled,
 		"another cluster is refused":                checkOtherCluster,
 		"a late completion replaces no part":        checkLateCompletion,
@@ -187,6 +188,37 @@ func checkNewDirectory(s *uploadScenario) {
 		requireErrorText(s.T, s.follow(), "is from another directory")
 	}
 	s.requireCurrentBucket()
+}
+
+func checkNewDirectoryDuringOutage(s *uploadScenario) {
+	s.sealAuditSegment("alice")
+	s.requireUpload()
+	s.options.Directory = s.TempDir()
+	s.server.SetRefusal(func(*http.Request) bool { return true })
+	requireErrorText(s.T, s.follow(), "s3://"+objectstoretest.Bucket)
+	s.requireCurrentCopy(s.options.Directory, 1)
+
+	// The continuous mode copies bob's grant during the outage, and then uploads it.
+	s.sealAuditSegment("bob")
+	s.updateArchives()
+	ctx, cancel := context.WithTimeout(s.Context(), time.Minute)
+	defer cancel()
+	options := s.options
+	options.Once = false
+	testutil.RequireNoError(s, Follow(ctx, interceptedCluster{testVoter: s.testVoter,
+		afterRead: func(request *pb.ReadLogSegmentRequest, _ *pb.ReadLogSegmentResponse) error {
+			if !request.UploadIsFailing {
+				cancel()
+			} else if request.AfterIndex == s.disk.GetAppliedPosition().Index {
+				s.server.SetRefusal(nil)
+			}
+			return nil
+		}}, options))
+	s.requireCurrentCopy(s.options.Directory, 2)
+	s.requireCurrentBucket()
+	s.requireUpload()
+	s.requireCurrentCopy(s.options.Directory, 2)
+	s.requireSameAuditLog(s.options.Upload, "alice")
 }
 
 func checkOtherCluster(s *uploadScenario) {

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -55,6 +56,10 @@ type Archiver struct {
 	status      atomic.Pointer[pb.LogArchiveStatus]
 	copiedIndex atomic.Uint64
 
+	// authenticationMutex guards authenticEnds, which has the last entries of the files that authenticateEnd has accepted.
+	authenticationMutex sync.Mutex
+	authenticEnds       map[storage.Position]bool
+
 	// The remaining fields belong to the goroutine of Run. writer is nil before the first step and after a failure.
 	writer                       *Writer
 	lastIndex                    uint64
@@ -64,7 +69,10 @@ type Archiver struct {
 
 // NewArchiver returns an Archiver that writes nothing until Run.
 func NewArchiver(options Options, disk *storage.Disk, getReleasedIndex func() uint64) *Archiver {
-	return &Archiver{options: options, disk: disk, getReleasedIndex: getReleasedIndex, readDiskCapacity: resources.ReadDiskCapacity}
+	return &Archiver{
+		options: options, disk: disk, getReleasedIndex: getReleasedIndex, readDiskCapacity: resources.ReadDiskCapacity,
+		authenticEnds: map[storage.Position]bool{},
+	}
 }
 
 // GetSigner returns Options.Signer.

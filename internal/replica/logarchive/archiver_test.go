@@ -171,7 +171,7 @@ func TestRetentionDeletesTheOldestFiles(t *testing.T) {
 	}
 }
 
-func TestVoterServesOnlyArchivedEntriesThatItHasSigned(t *testing.T) {
+func TestVoterServesNoForgedEntryFromItsArchive(t *testing.T) {
 	f := newArchiverFixture(t)
 	first := f.disk.GetAppliedPosition()
 	f.archiveEntries(5)
@@ -185,8 +185,38 @@ func TestVoterServesOnlyArchivedEntriesThatItHasSigned(t *testing.T) {
 		[2]storage.Position{segment.Previous, segment.Last},
 		[2]storage.Position{first, f.disk.GetAppliedPosition()},
 	)
-	f.options.Signer = untrustedSigner
+	entry := &raftpb.Entry{Index: new(first.Index + 1), Data: []byte("forged")}
+	forged := Span{Previous: first, Last: first.ChainEntry(entry), Entries: []*raftpb.Entry{entry}}
+	testutil.RequireNoError(t, os.WriteFile(f.listPaths()[0], untrustedSigner.EncodeSegment(forged, &tables.Summary{}), 0o600))
 	testutil.RequireEqual(t, "continuity", f.ReadLogSegment(request).Continuity, pb.ReadLogSegmentResponse_ABSENT)
+	f.restartArchiver()
+	f.archiveEntries(1)
+	testutil.RequireEqual(t, "continuity before an authentic file", f.ReadLogSegment(request).Continuity, pb.ReadLogSegmentResponse_ABSENT)
+}
+
+func TestVoterServesTheEntriesThatItArchivedWithEarlierKeys(t *testing.T) {
+	for _, hasFileOfPresentKey := range []bool{false, true} {
+		f := newArchiverFixture(t)
+		position := f.disk.GetAppliedPosition()
+		for keySeed := range byte(3) {
+			f.archiveEntries(3)
+			f.options.Signer = newSigner("cluster", 10+keySeed)
+			f.restartArchiver()
+		}
+		if hasFileOfPresentKey {
+			f.archiveEntries(3)
+		}
+		testutil.RequireNoError(t, f.disk.Compact(math.MaxUint64))
+		for position != f.disk.GetAppliedPosition() {
+			response := f.ReadLogSegment(&pb.ReadLogSegmentRequest{AfterIndex: position.Index, AfterHash: position.Hash[:]})
+			testutil.RequireEqual(t, "continuity", response.Continuity, pb.ReadLogSegmentResponse_CONTINUED)
+			segment, err := ReadSegment(bytes.NewReader(response.Segment))
+			testutil.RequireNoError(t, err)
+			testutil.RequireEqual(t, "previous entry", segment.Previous, position)
+			testutil.RequireEqual(t, "the present key has signed", f.isPresentKey(segment.Header.SignerKey), true)
+			position = segment.Last
+		}
+	}
 }
 
 func TestVoterServesAnArchivedRestoreOnlyIfAClusterHasContinuedIt(t *testing.T) {

@@ -51,7 +51,9 @@ type Query struct {
 	ClusterID string
 	Start     storage.Position
 	Floor     model.Time
-	IsTrusted TrustFunc
+	// FloorLowering is that of the state, and can be nil.
+	FloorLowering *wire.FloorLowering
+	IsTrusted     TrustFunc
 	// End, if set, accepts the loss of everything else in the archive.
 	End *End
 }
@@ -155,9 +157,14 @@ func (s *search) listTips() (tips []*file) {
 	return tips
 }
 
-// precedesState reports whether f ends at or before the state, or is of a history that was abandoned before it. A floor never falls.
+// precedesState reports whether f ends at or before the state, or is of a history that was abandoned before it.
+// A floor falls only if a restore lowers it.
 func (s *search) precedesState(f *file) bool {
-	return f.getFloor() < s.Floor || f.getFloor() == s.Floor && f.last.Index < s.Start.Index || f.last == s.Start
+	if f.lastHeader.GetFloorLowering().GetLoweredUnixNanos() > s.FloorLowering.GetLoweredUnixNanos() {
+		return false
+	}
+	return f.getFloor() < s.Floor || f.getFloor() == s.Floor && f.last.Index < s.Start.Index || f.last == s.Start ||
+		f.lastHeader.ClusterId != s.ClusterID && f.precedesLowering(s.FloorLowering)
 }
 
 func (s *search) isContinued(p storage.Position) bool {
@@ -369,6 +376,10 @@ func FindNewestHeader(source Source) (*wire.LogSegmentHeader, error) {
 	if err != nil || len(files) == 0 {
 		return nil, cmp.Or(err, fmt.Errorf("the archive %s has no log entry", source.Name))
 	}
+	lastLowering := slices.MaxFunc(files, func(x, y *file) int {
+		return cmp.Compare(x.lastHeader.GetFloorLowering().GetLoweredUnixNanos(), y.lastHeader.GetFloorLowering().GetLoweredUnixNanos())
+	}).lastHeader.GetFloorLowering()
+	files = slices.DeleteFunc(files, func(f *file) bool { return f.precedesLowering(lastLowering) })
 	return slices.MaxFunc(files, func(x, y *file) int {
 		return cmp.Or(cmp.Compare(x.getFloor(), y.getFloor()), cmp.Compare(x.last.Index, y.last.Index))
 	}).lastHeader, nil

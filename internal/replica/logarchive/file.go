@@ -58,6 +58,12 @@ func (f *file) String() string { return strings.TrimSuffix(f.source.Name, "/") +
 
 func (f *file) getFloor() model.Time { return model.Time(f.lastHeader.GetFloorUnixNanos()) }
 
+// precedesLowering reports whether f has entries of the wrong time that lowering has corrected. It is false for a file of version 0.5.0.
+func (f *file) precedesLowering(lowering *wire.FloorLowering) bool {
+	own := f.lastHeader.GetFloorLowering()
+	return own != nil && own.LoweredUnixNanos < lowering.GetLoweredUnixNanos() && f.getFloor() <= model.Time(lowering.WrongFloorUnixNanos)
+}
+
 func (f *file) hasOnlyRestore() bool {
 	return f.last.Index == f.previous.Index+1 && len(f.restoreIndexes) == 1
 }

@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/state/access"
 	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/storage"
 )
@@ -28,6 +29,8 @@ type history struct {
 	Span
 	signer      Signer
 	floorOffset model.Time
+	// policy is nil for the headers of version 0.5.0.
+	policy *access.Policy
 }
 
 // newHistory returns 100 entries. Two histories share the entries before the lower of their nonzero forkIndex values.
@@ -43,7 +46,7 @@ func newHistory(forkIndex uint64) history {
 // encodeFile returns one segment between each two of boundaries.
 func (h history) encodeFile(boundaries ...uint64) (content []byte) {
 	for index, last := range boundaries[1:] {
-		summary := &tables.Summary{Floor: model.Time(last) + h.floorOffset}
+		summary := &tables.Summary{Floor: model.Time(last) + h.floorOffset, Access: h.policy}
 		content = append(content, h.signer.EncodeSegment(h.selectRange(boundaries[index], last), summary)...)
 	}
 	return content

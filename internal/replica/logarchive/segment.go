@@ -115,6 +115,9 @@ func (s Signer) EncodeSegment(span Span, summary *tables.Summary) []byte {
 		FormatVersion: formatVersion, ClusterId: s.ClusterID, Node: s.Node, SignerKey: s.GetPublicKey(),
 		Previous: span.Previous.ToProto(), Last: span.Last.ToProto(), FloorUnixNanos: int64(summary.Floor),
 	}
+	if summary.Access != nil {
+		header.FloorLowering = summary.Access.Tokens.GetFloorLowering()
+	}
 	if summary.Hash == span.Last.Hash {
 		header.OutcomeHash = summary.GetOutcomeHash()
 	}

@@ -3,6 +3,7 @@ package logarchive
 import (
 	"bytes"
 	"errors"
+	"iter"
 	"slices"
 
 	pb "polaris.example/grantd/api/grantdv1"
@@ -46,12 +47,8 @@ func (a *Archiver) readArchivedSpan(previous storage.Position) Span {
 	if len(earlier) == 0 {
 		return span
 	}
-	newest, sizeBytes := &file{source: OpenDirectory(a.options.Directory), path: earlier[len(earlier)-1].Name()}, 0
-	for segment, err := range newest.readSegments() {
-		// The directory can be on shared storage, so the voter signs again only what it has signed before.
-		if err != nil || !bytes.Equal(segment.Header.SignerKey, a.options.Signer.GetPublicKey()) {
-			break
-		}
+	sizeBytes := 0
+	for segment := range a.readAuthenticSegments(files[slices.Index(files, earlier[len(earlier)-1]):]) {
 		if segment.Last.Index <= previous.Index {
 			continue
 		}
@@ -63,6 +60,65 @@ func (a *Archiver) readArchivedSpan(previous storage.Position) Span {
 		sizeBytes += part.GetSize()
 	}
 	return span
+}
+
+func (a *Archiver) isPresentKey(publicKey []byte) bool {
+	return bytes.Equal(publicKey, a.options.Signer.GetPublicKey())
+}
+
+// readAuthenticSegments yields the leading segments of files[0] that are known to be of the voter's log. The directory can be on
+// shared storage, so a segment with another signature than the present key's needs hashes that lead to an authentic entry.
+func (a *Archiver) readAuthenticSegments(files []storedFile) iter.Seq[*Segment] {
+	return func(yield func(*Segment) bool) {
+		first, lastIndex := &file{source: OpenDirectory(a.options.Directory), path: files[0].Name()}, uint64(0)
+		for segment, err := range first.readSegments() {
+			if err != nil {
+				return
+			} else if !a.isPresentKey(segment.Header.SignerKey) {
+				break
+			}
+			if lastIndex = segment.Last.Index; !yield(segment) {
+				return
+			}
+		}
+		// The voter restarts to change its key, and then starts a new file.
+		if lastIndex != 0 {
+			return
+		}
+		if first = scanFile(first.source, first.path, nil); first.lastHeader == nil || !a.authenticateEnd(first.last, files[1:]) {
+			return
+		}
+		for segment, err := range first.readVerifiedRange(first.previous.Index, first.last.Index) {
+			if err != nil || !yield(segment) {
+				return
+			}
+		}
+	}
+}
+
+// authenticateEnd reports whether the hashes in laterFiles lead from end to a segment with the
+// present key's signature, or to a released entry of the Raft log.
+func (a *Archiver) authenticateEnd(end storage.Position, laterFiles []storedFile) bool {
+	a.authenticationMutex.Lock()
+	defer a.authenticationMutex.Unlock()
+	ends := []storage.Position{end}
+	for ; !a.authenticEnds[end] && (end.Index > a.getReleasedIndex() || !a.disk.ContainsPosition(end)); laterFiles = laterFiles[1:] {
+		if len(laterFiles) == 0 || laterFiles[0].firstIndex > end.Index+1 {
+			return false
+		}
+		next := scanFile(OpenDirectory(a.options.Directory), laterFiles[0].Name(), a.isPresentKey)
+		if next.last.Index <= end.Index || !next.containsPosition(end) {
+			continue
+		}
+		if next.trustedIndex >= end.Index {
+			break
+		}
+		end, ends = next.last, append(ends, next.last)
+	}
+	for _, authentic := range ends {
+		a.authenticEnds[authentic] = true
+	}
+	return true
 }
 
 // endsWithAbandonedRestore reports whether the last entry of span is a restore that neither the Raft log nor one of files continues.

@@ -78,6 +78,11 @@ func (r *TokenRevocations) RaiseTokenCutoff(issuedAt, expiresAt model.Time) *wir
 	return r.tokenCutoff
 }
 
+// GetFloorLowering returns the times of the cutoff, which only the lowering of the floor raises. They are 0 without one.
+func (r *TokenRevocations) GetFloorLowering() *wire.FloorLowering {
+	return &wire.FloorLowering{LoweredUnixNanos: r.tokenCutoff.GetIssuedUnixNanos(), WrongFloorUnixNanos: r.tokenCutoff.GetNotAfterUnixNanos()}
+}
+
 // precedesTokenCutoff counts a token without an issue time as issued before the cutoff.
 func (r *TokenRevocations) precedesTokenCutoff(caller *wire.Caller) bool {
 	return r.tokenCutoff != nil && caller.GetTokenId() != "" &&
