@@ -66,7 +66,8 @@ func (f *follower) waitForBucket(ctx context.Context) (number int, newest manife
 	return number, newest, err
 }
 
-// renumberGenerations moves the provisional generations after the adopted one. The newest moves first, so an interruption keeps their order.
+// renumberGenerations moves the provisional generations after the adopted one.
+// The newest moves first, so an interruption keeps their order.
 func (f *follower) renumberGenerations() error {
 	numbers, err := listGenerations(os.DirFS(f.Directory))
 	if err != nil || len(numbers) == 0 {
