@@ -3,6 +3,7 @@ package replay
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"maps"
 	"slices"
@@ -10,7 +11,9 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/model/condition"
 	"polaris.example/grantd/internal/state/migration"
+	"polaris.example/grantd/internal/state/writes/conditions"
 )
 
 // trackDenyRule keeps in h.revocations the last lost version of each deny rule, with an absolute end.
@@ -112,7 +115,7 @@ func (r *replay) conjoinConditions(ctx context.Context) error {
 			if put.Expression == "" || present.Expression == "" || put.Expression == present.Expression {
 				put.Expression = cmp.Or(put.Expression, present.Expression)
 			} else {
-				put.Expression = formatOperand(present.Expression) + conjunction + formatOperand(put.Expression)
+				put.Expression = conjoinExpressions(present.Expression, put.Expression)
 			}
 		}
 	}
@@ -133,6 +136,33 @@ func (h *lostHistory) explainRefusal(write *pb.Write, refusal error) error {
 
 const conjunction = " && "
 
+// conjoinExpressions returns an expression that requires both. It repeats them as written, unless that exceeds a limit.
+func conjoinExpressions(present, lost string) string {
+	plain := formatOperand(present) + conjunction + formatOperand(lost)
+	if len(plain) <= conditions.MaxExpressionBytes && condition.Validate("expression", plain) == nil {
+		return plain
+	}
+	compact := condition.ConjoinCompactly(present, lost)
+	switch compact {
+	case "":
+		return plain
+	case condition.ConjoinCompactly(lost, lost):
+		return lost
+	case condition.ConjoinCompactly(present, present):
+		compact = present
+	}
+	if marked := compact + formatMarker(lost); len(marked) <= conditions.MaxExpressionBytes {
+		return marked
+	}
+	return compact
+}
+
+// formatMarker returns the comment by which a later run recognizes an expression that already requires lost.
+func formatMarker(lost string) string {
+	digest := sha256.Sum256([]byte(lost))
+	return fmt.Sprintf(" // replay-audit %x", digest[:8])
+}
+
 func formatOperand(expression string) string {
 	if strings.Contains(expression, "//") {
 		expression += "\n" // It may end with a comment.
@@ -142,10 +172,11 @@ func formatOperand(expression string) string {
 
 // includesCondition reports whether put is lost, or a result of conjoinConditions for it.
 func includesCondition(put, lost *pb.PutConditionRequest) bool {
-	isLastOperand := strings.HasSuffix(put.Expression, conjunction+formatOperand(lost.Expression))
+	isConjoined := strings.HasSuffix(put.Expression, conjunction+formatOperand(lost.Expression)) ||
+		strings.HasSuffix(put.Expression, formatMarker(lost.Expression))
 	return put.Name == lost.Name &&
 		!slices.ContainsFunc(lost.RequiredGroups, func(group string) bool { return !slices.Contains(put.RequiredGroups, group) }) &&
-		(lost.Expression == "" || put.Expression == lost.Expression || isLastOperand)
+		(lost.Expression == "" || put.Expression == lost.Expression || isConjoined)
 }
 
 func getConditionName(write *pb.Write) string {

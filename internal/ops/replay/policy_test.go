@@ -145,7 +145,8 @@ func (c validatingCluster) BatchWrite(ctx context.Context, request *pb.BatchWrit
 	return c.stateCluster.BatchWrite(ctx, request)
 }
 
-// replayLongCondition replays the loss of lostPut, whose conjunction with the restored version exceeds the limit of an expression.
+// replayLongCondition replays the loss of lostPut, which shares no operand with the restored version, so that their conjunction
+// exceeds the limit of an expression.
 func replayLongCondition(t *testing.T) (lost, own *statetest.Fixture, lostPut *pb.Write, err error) {
 	const putCondition = `put_condition {name: "offices" expression: "context.office == '%s'"}`
 	lost, own = newForkedHistories(t, migration.LatestFormat, func(f *statetest.Fixture) {
@@ -164,7 +165,39 @@ func TestReplaySaysHowToContinueIfAConjunctionIsRefused(t *testing.T) {
 	testutil.RequireNoError(t, replayHistory(lost, own))
 }
 
-func TestKnownIssueReplayOfALongConditionNeedsAnOperator(t *testing.T) {
+func TestReplayConjoinsTheVersionsOfALongCondition(t *testing.T) {
+	const putCondition = `put_condition {name: "offices" expression: %q}`
+	formatNetworks := func(first, last int) string {
+		var tests []string
+		for number := first; number <= last; number++ {
+			tests = append(tests, fmt.Sprintf(`cidr("10.%d.0.0/16").containsIP(context.ip)`, number))
+		}
+		return strings.Join(tests, " || ")
+	}
+	for _, test := range []struct{ lost, expected string }{
+		{formatNetworks(1, 25), formatNetworks(1, 25)},
+		{formatNetworks(1, 27), formatNetworks(1, 26)},
+		{formatNetworks(2, 27), formatNetworks(2, 26) + " || " + formatNetworks(1, 1) + " && " + formatNetworks(27, 27)},
+	} {
+		lost, own := newForkedHistories(t, migration.LatestFormat, func(f *statetest.Fixture) {
+			f.RunWrite("admin", putCondition, formatNetworks(1, 26))
+		})
+		lost.RunWrite("admin", putCondition, test.lost)
+		acceptDataLoss(own)
+		requireExpression := func(expected string) {
+			t.Helper()
+			testutil.RequireNoError(t, replayHistory(lost, own))
+			expression, _, _ := strings.Cut(own.Machine.GetSummary().ListConditions()[0].Expression, " //")
+			testutil.RequireEqual(t, "the expression", expression, expected)
+		}
+		requireExpression(test.expected)
+		// Another run keeps the operator's choice.
+		own.ExpectWriteBy(statetest.RecoveryCaller, own.ParseWrite(putCondition, "context.chosen"), statetest.Succeeded)
+		requireExpression("context.chosen")
+	}
+}
+
+func TestKnownIssueReplayOfARewrittenLongConditionNeedsAnOperator(t *testing.T) {
 	testutil.ExpectFailure(t, "cannot require both", func() error {
 		_, _, _, err := replayLongCondition(t)
 		return err
