@@ -533,7 +533,7 @@ type ListDirectoryEntriesRequest struct {
 	PageSize uint32 `protobuf:"varint,4,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
 	// The number of matches to skip, because SCIM pages by position.
 	Offset uint32 `protobuf:"varint,5,opt,name=offset,proto3" json:"offset,omitempty"`
-	// Optional filter for users: AddDirectoryMember has assigned them to this stored group, whether or not they are suspended.
+	// Optional filter for users: AddDirectoryMember has assigned them to this stored group, even if they are suspended or the group is dormant.
 	// Without an attribute, a page starts after after_entry_id instead of at offset, and total_count counts only that page.
 	AssignedGroup string `protobuf:"bytes,6,opt,name=assigned_group,json=assignedGroup,proto3" json:"assigned_group,omitempty"`
 	AfterEntryId  string `protobuf:"bytes,7,opt,name=after_entry_id,json=afterEntryId,proto3" json:"after_entry_id,omitempty"`

@@ -80,6 +80,8 @@ func (x *StoredPersonReference) GetSubject() string {
 type StoredTokenIDs struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	UserIdDigests [][]byte               `protobuf:"bytes,1,rep,name=user_id_digests,json=userIdDigests,proto3" json:"user_id_digests,omitempty"`
+	// From format 6: the SCIM user of the subject already had that subject when the token was recorded.
+	FollowsUser   bool `protobuf:"varint,2,opt,name=follows_user,json=followsUser,proto3" json:"follows_user,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -119,6 +121,13 @@ func (x *StoredTokenIDs) GetUserIdDigests() [][]byte {
 		return x.UserIdDigests
 	}
 	return nil
+}
+
+func (x *StoredTokenIDs) GetFollowsUser() bool {
+	if x != nil {
+		return x.FollowsUser
+	}
+	return false
 }
 
 // StoredSubjects is the value of an index. A reader verifies each subject, because a write need not remove an outdated one.
@@ -333,9 +342,10 @@ const file_grantd_wire_v1_person_proto_rawDesc = "" +
 	"\x1bgrantd/wire/v1/person.proto\x12\x0egrantd.wire.v1\x1a\x16grantd/v1/person.proto\x1a\x1agrantd/wire/v1/state.proto\"N\n" +
 	"\x15StoredPersonReference\x12\x1b\n" +
 	"\tperson_id\x18\x01 \x01(\tR\bpersonId\x12\x18\n" +
-	"\asubject\x18\x02 \x01(\tR\asubject\"8\n" +
+	"\asubject\x18\x02 \x01(\tR\asubject\"[\n" +
 	"\x0eStoredTokenIDs\x12&\n" +
-	"\x0fuser_id_digests\x18\x01 \x03(\fR\ruserIdDigests\",\n" +
+	"\x0fuser_id_digests\x18\x01 \x03(\fR\ruserIdDigests\x12!\n" +
+	"\ffollows_user\x18\x02 \x01(\bR\vfollowsUser\",\n" +
 	"\x0eStoredSubjects\x12\x1a\n" +
 	"\bsubjects\x18\x01 \x03(\tR\bsubjects\"R\n" +
 	"\x10StoredDormancies\x12>\n" +

@@ -1245,6 +1245,8 @@ type StoredAssignments struct {
 	Migrated bool `protobuf:"varint,3,opt,name=migrated,proto3" json:"migrated,omitempty"`
 	// From format 4, how many of groups count as having no membership.
 	InactiveCount uint32 `protobuf:"varint,4,opt,name=inactive_count,json=inactiveCount,proto3" json:"inactive_count,omitempty"`
+	// From format 6: the groups of the user's dormant rights from which the provider has not removed it since. Reads of a group list the user.
+	DormantGroups []string `protobuf:"bytes,5,rep,name=dormant_groups,json=dormantGroups,proto3" json:"dormant_groups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1305,6 +1307,13 @@ func (x *StoredAssignments) GetInactiveCount() uint32 {
 		return x.InactiveCount
 	}
 	return 0
+}
+
+func (x *StoredAssignments) GetDormantGroups() []string {
+	if x != nil {
+		return x.DormantGroups
+	}
+	return nil
 }
 
 // StoredSubjectHistory exists for a subject that a user of the SCIM directory has given up.
@@ -3521,12 +3530,13 @@ const file_grantd_wire_v1_state_proto_rawDesc = "" +
 	"\ventry_count\x18\x01 \x01(\rR\n" +
 	"entryCount\x12(\n" +
 	"\x10began_in_format4\x18\x02 \x01(\bR\x0ebeganInFormat4\x12:\n" +
-	"\x19inactive_assignment_count\x18\x03 \x01(\x04R\x17inactiveAssignmentCount\"\x90\x01\n" +
+	"\x19inactive_assignment_count\x18\x03 \x01(\x04R\x17inactiveAssignmentCount\"\xb7\x01\n" +
 	"\x11StoredAssignments\x12\x16\n" +
 	"\x06groups\x18\x01 \x03(\tR\x06groups\x12 \n" +
 	"\vprovisioner\x18\x02 \x01(\tR\vprovisioner\x12\x1a\n" +
 	"\bmigrated\x18\x03 \x01(\bR\bmigrated\x12%\n" +
-	"\x0einactive_count\x18\x04 \x01(\rR\rinactiveCount\"\xdf\x03\n" +
+	"\x0einactive_count\x18\x04 \x01(\rR\rinactiveCount\x12%\n" +
+	"\x0edormant_groups\x18\x05 \x03(\tR\rdormantGroups\"\xdf\x03\n" +
 	"\x14StoredSubjectHistory\x12&\n" +
 	"\x0fformer_entry_id\x18\x01 \x01(\tR\rformerEntryId\x12!\n" +
 	"\freused_index\x18\x02 \x01(\x04R\vreusedIndex\x12*\n" +

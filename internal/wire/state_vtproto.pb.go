@@ -1276,6 +1276,15 @@ func (m *StoredAssignments) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.DormantGroups) > 0 {
+		for iNdEx := len(m.DormantGroups) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.DormantGroups[iNdEx])
+			copy(dAtA[i:], m.DormantGroups[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DormantGroups[iNdEx])))
+			i--
+			dAtA[i] = 0x2a
+		}
+	}
 	if m.InactiveCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InactiveCount))
 		i--
@@ -3668,6 +3677,12 @@ func (m *StoredAssignments) SizeVT() (n int) {
 	}
 	if m.InactiveCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.InactiveCount))
+	}
+	if len(m.DormantGroups) > 0 {
+		for _, s := range m.DormantGroups {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7567,6 +7582,38 @@ func (m *StoredAssignments) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DormantGroups", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DormantGroups = append(m.DormantGroups, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

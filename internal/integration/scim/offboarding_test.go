@@ -43,6 +43,8 @@ func TestAnotherPersonInheritsNothingFromAnInactiveEntry(t *testing.T) {
 				f.expectSuspension("alice", false)
 				f.expectAuditorRole("alice", false)
 				f.expectAccess("alice", false)
+				f.confirmAlice("NEW_HIRE")
+				f.expectAccess("alice", false)
 				f.expectMemberCount(f.sre, 0)
 				f.patchResource(f.sre, addFormat, f.aliceID)
 				f.expectAccess("alice", true)

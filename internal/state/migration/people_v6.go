@@ -17,4 +17,7 @@ var (
 	// ImportBlocksCoverReusedNames keeps an unfinished import from giving access to any letter case of an offboarded
 	// subject, and to or through a group that reuses the name of a deleted one.
 	ImportBlocksCoverReusedNames = newRule(Format6, "ImportBlocksCoverReusedNames")
+	// DormantMembersAreListed keeps a user among the assigned users of its dormant groups, so that a provider can remove it.
+	// A replacement of the members that names the user leaves the group dormant.
+	DormantMembersAreListed = newRule(Format6, "DormantMembersAreListed")
 )

@@ -30,6 +30,10 @@ func (t PersonTable) GetIdentity(subject string, tokenDigests ...[]byte) Identit
 	}
 	person := t.FindPerson(subject)
 	identity := t.getSubjectIdentity(person, subject)
+	if len(tokenDigests) == 0 {
+		// The recorded token has made the subject's pending requests and approvals, whoever held the subject then.
+		identity.tokenDigests = t.getTokenIDs(subject).UserIdDigests
+	}
 	identity.tokenDigests = append(identity.tokenDigests, tokenDigests...)
 	if t.view.HasRule(migration.PeopleAreFoundByEveryKey) {
 		_, identity = t.followUserIDs(person, identity, t.FindPerson)
@@ -53,10 +57,36 @@ func (t PersonTable) ListSubjectDigests(subject string) [][]byte {
 	return t.getSubjectIdentity(t.FindPerson(subject), subject).ListUserIDDigests()
 }
 
+func (t PersonTable) getTokenIDs(subject string) *wire.StoredTokenIDs {
+	stored := &wire.StoredTokenIDs{}
+	t.findByNameKey(infixTokenIDs, subject, stored)
+	return stored
+}
+
+// getTokenDigests returns the recorded token IDs of subject, or none if they are those of an earlier holder of that name.
 func (t PersonTable) getTokenDigests(subject string) [][]byte {
-	var stored wire.StoredTokenIDs
-	t.findByNameKey(infixTokenIDs, subject, &stored)
+	stored := t.getTokenIDs(subject)
+	if t.mayBeEarlierHoldersToken(subject, stored) && slices.ContainsFunc(stored.UserIdDigests, t.isExternalIDOfUser) {
+		return nil
+	}
 	return stored.UserIdDigests
+}
+
+// mayBeEarlierHoldersToken reports whether the SCIM user of subject has an immutable ID that
+// the stored token lacks, and that token is not known to be later than the user.
+func (t PersonTable) mayBeEarlierHoldersToken(subject string, stored *wire.StoredTokenIDs) bool {
+	if len(stored.UserIdDigests) == 0 || stored.FollowsUser || !t.view.HasRule(migration.PeopleAreFoundByEveryKey) {
+		return false
+	}
+	ownDigests := hashExternalID(t.findExternalID(t.FindPerson(subject), subject), subject)
+	return len(ownDigests) > 0 && !SharesDigest(ownDigests, stored.UserIdDigests)
+}
+
+// isExternalIDOfUser reports whether digest is that of the external ID of a present or a former SCIM user.
+func (t PersonTable) isExternalIDOfUser(digest []byte) bool {
+	return slices.ContainsFunc(t.getIndexedSubjects(infixSubjectsOfDigest, string(digest)), func(subject string) bool {
+		return t.hasExternalID(t.FindPerson(subject), digest)
+	})
 }
 
 // hashExternalID returns the digest of externalID, or none unless that is immutable.
@@ -102,7 +132,8 @@ func SharesDigest(digests, others [][]byte) bool {
 func (w PersonWriter) RecordTokenIDs(caller *wire.Caller) {
 	if len(caller.GetUserIdDigests()) > 0 && w.view.HasRule(migration.PeopleHaveIDs) {
 		key := newProvisioningKey(infixTokenIDs, w.GetNameKey(caller.Subject))
-		w.transaction.putValue(key, &wire.StoredTokenIDs{UserIdDigests: caller.UserIdDigests})
+		followsUser := w.view.HasRule(migration.PeopleAreFoundByEveryKey) && w.FindUser(caller.Subject).Revision != 0
+		w.transaction.putValue(key, &wire.StoredTokenIDs{UserIdDigests: caller.UserIdDigests, FollowsUser: followsUser})
 		w.indexDigests(caller.Subject, caller.UserIdDigests)
 	}
 }

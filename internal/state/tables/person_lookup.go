@@ -86,11 +86,12 @@ func (t PersonTable) listSubjectsOfDigest(digest []byte) []string {
 	})
 }
 
-// ListTokenSubjects returns the subjects whose recorded token has the external ID of user, except those of a person with that ID.
+// ListTokenSubjects returns the subjects whose recorded token has the external ID of user, except those of a person with that ID,
+// and those that have since passed to a user with another ID.
 func (t PersonTable) ListTokenSubjects(user *pb.DirectoryEntry) (subjects []string) {
 	for _, digest := range hashExternalID(user.ExternalId, user.Target) {
 		subjects = append(subjects, slices.DeleteFunc(t.listSubjectsOfDigest(digest), func(subject string) bool {
-			return t.hasExternalID(t.FindPerson(subject), digest)
+			return t.hasExternalID(t.FindPerson(subject), digest) || t.mayBeEarlierHoldersToken(subject, t.getTokenIDs(subject))
 		})...)
 	}
 	return subjects
@@ -192,18 +193,18 @@ func (w PersonWriter) DeleteSharedTokenIDs(separated, remainder *pb.Person) {
 	}
 }
 
-// DeleteOtherUsersTokenIDs deletes the token IDs of the subject that user takes, if they identify a user with another immutable ID.
-func (w PersonWriter) DeleteOtherUsersTokenIDs(user *pb.DirectoryEntry) {
+// DetachEarlierTokenIDs precedes the write in which user takes its subject. It deletes the subject's token IDs if they
+// identify a user with another immutable ID. Otherwise, with changesName, it records that they are earlier than user.
+func (w PersonWriter) DetachEarlierTokenIDs(user *pb.DirectoryEntry, changesName bool) {
 	if !w.view.HasRule(migration.PeopleAreFoundByEveryKey) {
 		return
 	}
-	ownDigests, tokenDigests := hashExternalID(user.ExternalId, user.Target), w.getTokenDigests(user.Target)
-	isOtherUsersID := func(digest []byte) bool {
-		return slices.ContainsFunc(w.listSubjectsOfDigest(digest), func(subject string) bool {
-			return w.hasExternalID(w.FindPerson(subject), digest)
-		})
-	}
-	if len(ownDigests) > 0 && !SharesDigest(ownDigests, tokenDigests) && slices.ContainsFunc(tokenDigests, isOtherUsersID) {
+	ownDigests, stored := hashExternalID(user.ExternalId, user.Target), &wire.StoredTokenIDs{}
+	nameKey := w.findByNameKey(infixTokenIDs, user.Target, stored)
+	switch digests := stored.UserIdDigests; {
+	case len(ownDigests) > 0 && !SharesDigest(ownDigests, digests) && slices.ContainsFunc(digests, w.isExternalIDOfUser):
 		w.DeleteTokenIDs(user.Target)
+	case stored.FollowsUser && changesName:
+		w.transaction.putValue(newProvisioningKey(infixTokenIDs, nameKey), &wire.StoredTokenIDs{UserIdDigests: digests})
 	}
 }

@@ -1,8 +1,6 @@
 package tables
 
 import (
-	"slices"
-
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
@@ -202,7 +200,7 @@ func (t EntryTable) ListEntriesByValue(request *pb.ListDirectoryEntriesRequest, 
 	response := &pb.ListDirectoryEntriesResponse{}
 	for _, entry := range t.findEntries(request.Attribute, request.Values) {
 		if entry.Revision == 0 ||
-			request.AssignedGroup != "" && !slices.Contains(t.view.GetAssignments(entry.EntryId).Groups, request.AssignedGroup) {
+			request.AssignedGroup != "" && !isListedIn(t.view.GetAssignments(entry.EntryId), request.AssignedGroup) {
 			continue
 		}
 		response.TotalCount++

@@ -48,6 +48,30 @@ func (w DirectoryWriter) IndexAssignment(group, userID string) {
 	w.transaction.putKey(newAssignmentKey(group, userID))
 }
 
+// isListedIn reports whether a read of group lists the user that has assignments.
+func isListedIn(assignments *wire.StoredAssignments, group string) bool {
+	return slices.Contains(assignments.Groups, group) || slices.Contains(assignments.DormantGroups, group)
+}
+
+// PutDormantGroups replaces the dormant groups of a user by the sorted groups, and lets queries find the user by each.
+func (w DirectoryWriter) PutDormantGroups(userID string, groups []string) {
+	assignments := w.transaction.GetAssignments(userID)
+	if slices.Equal(assignments.DormantGroups, groups) {
+		return
+	}
+	assignedGroups := entity.SortDistinct(assignments.Groups)
+	for _, group := range assignments.DormantGroups {
+		if !entity.ContainsSorted(groups, group) && !entity.ContainsSorted(assignedGroups, group) {
+			w.transaction.deleteKey(newAssignmentKey(group, userID))
+		}
+	}
+	for _, group := range groups {
+		w.IndexAssignment(group, userID)
+	}
+	assignments.DormantGroups = groups
+	w.PutAssignments(userID, assignments)
+}
+
 // HasAssignments reports whether any user is assigned to group, given the changes of this transaction.
 func (w DirectoryWriter) HasAssignments(group string) (exists bool) {
 	t, prefix := w.transaction, newAssignmentKey(group, "")
@@ -72,11 +96,12 @@ func (w DirectoryWriter) RemoveAssignment(subject, group string) (isRemoved bool
 
 func (w DirectoryWriter) removeUserAssignment(userID, group string) (isRemoved bool) {
 	assignments := w.transaction.GetAssignments(userID)
-	index := slices.Index(assignments.Groups, group)
-	if index < 0 {
+	if !isListedIn(assignments, group) {
 		return false
 	}
-	assignments.Groups = slices.Delete(assignments.Groups, index, index+1)
+	isGroup := func(other string) bool { return other == group }
+	assignments.Groups = slices.DeleteFunc(assignments.Groups, isGroup)
+	assignments.DormantGroups = slices.DeleteFunc(assignments.DormantGroups, isGroup)
 	w.CountInactiveAssignments(assignments, min(int(assignments.InactiveCount), len(assignments.Groups)))
 	w.PutAssignments(userID, assignments)
 	w.transaction.deleteKey(newAssignmentKey(group, userID))
@@ -91,7 +116,7 @@ func (w DirectoryWriter) DeleteAssignments(userID string) {
 	}
 	assignments := t.GetAssignments(userID)
 	w.CountInactiveAssignments(assignments, 0)
-	for _, group := range assignments.Groups {
+	for _, group := range slices.Concat(assignments.Groups, assignments.DormantGroups) {
 		t.deleteKey(newAssignmentKey(group, userID))
 	}
 	t.deleteValue(newProvisioningKey(infixAssignments, userID))

@@ -89,6 +89,7 @@ func confirmReturn(e *execution.Context, user *pb.DirectoryEntry) {
 	for _, dormancy := range dormancies {
 		restoreRights(e, user, dormancy)
 	}
+	indexDormantGroups(e, user, e.GetAssignments(user.EntryId).DormantGroups)
 	holder := findWholeHolder(e, user.Target)
 	if confirmed.IsReinstated && !e.IsSuspendedByAdmin(user.Target, "") {
 		listNames(e, tables.ListPersonSubjects(holder)).reinstateHolder(e, holder, user.Target)
@@ -144,15 +145,13 @@ func restoreRole(e *execution.Context, binding *pb.RoleBinding) {
 	e.RecordDerivedWrite(&pb.Write{Operation: &pb.Write_AddRole{AddRole: request}}, func() { e.Policy.AddRole(principal, role, scopes...) })
 }
 
-// restoreAssignments skips the groups from which the provider has since removed user, or whose members it has replaced.
+// restoreAssignments skips the groups from which the provider has since removed user.
 func restoreAssignments(e *execution.Context, user *pb.DirectoryEntry, dormancy tables.Dormancy) {
-	assignments, readIndex := e.GetAssignments(user.EntryId), dormancy.AssignmentsIndex-1
+	assignments := e.GetAssignments(user.EntryId)
 	assignedGroups := entity.SortDistinct(assignments.Groups)
 	e.CountExpansionSteps(len(dormancy.Rights.AssignedGroups))
 	for _, group := range dormancy.Rights.AssignedGroups {
-		entry := e.GetEntryTable(pb.DirectoryEntry_GROUP).GetEntry(pb.DirectoryEntry_TARGET, group)
-		isOutdated := entry.Revision == 0 || e.CheckNoLaterRemoval(user, group, readIndex) != nil ||
-			e.CheckNoLaterReplacement(&pb.DirectoryMemberRequest{GroupId: entry.EntryId, ReadIndex: readIndex}) != nil
+		isOutdated := isDormantGroupOutdated(e, user, dormancy, group, entity.ContainsSorted(assignments.DormantGroups, group))
 		if !isOutdated && !entity.ContainsSorted(assignedGroups, group) && len(assignments.Groups) < model.MaxDirectGroups {
 			assignments.Groups = append(assignments.Groups, group)
 			e.Directory.IndexAssignment(group, user.EntryId)
@@ -224,6 +223,7 @@ func separateNewHire(e *execution.Context, user *pb.DirectoryEntry) {
 	history.UserGeneration++
 	history.UnconfirmedActivations, history.OffboardedSubject = nil, ""
 	e.Directory.PutEntryHistory(user, history)
+	indexDormantGroups(e, user, nil)
 	separatePeople(e, present, earlier, user.Target)
 	if len(activations) > 1 {
 		people.MarkUndecided(earlier)

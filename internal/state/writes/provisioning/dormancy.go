@@ -8,6 +8,7 @@ import (
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/state/entity"
 	"polaris.example/grantd/internal/state/execution"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/wire"
 )
@@ -67,4 +68,39 @@ func putReuse(e *execution.Context, nameKey string, reuse *wire.StoredSubjectHis
 	reuse.FormerEntryId, reuse.FormerUserGeneration = released.FormerEntryId, released.FormerUserGeneration
 	reuse.FormerExternalId, reuse.ReleasedIndex = released.FormerExternalId, released.ReleasedIndex
 	e.Directory.PutReuse(nameKey, reuse)
+}
+
+// listDormantGroups returns, sorted, the groups in the dormant rights of user for which isListed is true.
+func listDormantGroups(e *execution.Context, user *pb.DirectoryEntry, isListed func(tables.Dormancy, string) bool) (groups []string) {
+	for _, dormancy := range e.GetPersonTable().ListUserDormancies(user) {
+		for _, group := range dormancy.Rights.AssignedGroups {
+			if isListed(dormancy, group) {
+				groups = append(groups, group)
+			}
+		}
+	}
+	return entity.SortDistinct(groups)
+}
+
+// indexDormantGroups follows a change of the dormant rights of user. listedGroups are those whose reads listed user before the change.
+func indexDormantGroups(e *execution.Context, user *pb.DirectoryEntry, listedGroups []string) {
+	if e.HasRule(migration.DormantMembersAreListed) {
+		listedGroups = entity.SortDistinct(listedGroups)
+		e.Directory.PutDormantGroups(user.EntryId,
+			listDormantGroups(e, user, func(_ tables.Dormancy, group string) bool { return entity.ContainsSorted(listedGroups, group) }))
+	}
+}
+
+// isDormantMember reports whether the provider's only assignment of the user with userID to group is dormant.
+func isDormantMember(e *execution.Context, userID, group string) bool {
+	assignments := e.GetAssignments(userID)
+	return entity.ContainsSorted(assignments.DormantGroups, group) && !slices.Contains(assignments.Groups, group)
+}
+
+// isDormantGroupOutdated reports whether the provider has removed user from group since dormancy began.
+// A replacement of the members counts as a removal if its read of the group did not list user.
+func isDormantGroupOutdated(e *execution.Context, user *pb.DirectoryEntry, dormancy tables.Dormancy, group string, isListed bool) bool {
+	entry, readIndex := e.GetEntryTable(pb.DirectoryEntry_GROUP).GetEntry(pb.DirectoryEntry_TARGET, group), dormancy.AssignmentsIndex-1
+	return entry.Revision == 0 || e.CheckNoLaterRemoval(user, group, readIndex) != nil ||
+		!isListed && e.CheckNoLaterReplacement(&pb.DirectoryMemberRequest{GroupId: entry.EntryId, ReadIndex: readIndex}) != nil
 }

@@ -271,6 +271,11 @@ func (o addAssignmentOperation) ExecuteWrite(e *execution.Context) *apierror.Err
 	}
 	addition := newProvisionedAddition(targets)
 	if o.MemberKind == pb.DirectoryEntry_USER {
+		// A replacement can repeat the members that the provider has read, and so does not show that the group is the present holder's.
+		if o.InReplacement && isDormantMember(e, o.MemberId, targets.Group) {
+			e.HasNoEffect = true
+			return nil
+		}
 		return addAssignment(e, e.GetUserTable().GetEntry(pb.DirectoryEntry_ENTRY_ID, o.MemberId), addition)
 	}
 	if hasProvisionedMembership(e, addition) {

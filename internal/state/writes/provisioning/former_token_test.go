@@ -34,14 +34,37 @@ func TestLeaversTokenIDDoesNotJoinTheHoldersOfAnEntry(t *testing.T) {
 	}
 }
 
+// In each order, "t" is a request with the ID of ann under "shared@a", "a" and "s" create the users of both names, and "6" upgrades.
 func TestNewUserIsNotThePersonWhoseTokenHadItsName(t *testing.T) {
-	for suspended, other := range map[string]string{"ann": "shared@a", "shared@a": "ann"} {
-		f := statetest.NewFixtureOfFormat(t, migration.Format6)
-		putActiveUser(f, "u", oktaID, "ann", 0)
-		requestWithToken(f, "shared@a", oktaID, statetest.Succeeded)
-		putActiveUser(f, "v", otherOktaID, "shared@a", 0)
-		f.IssueGrant(other, time.Hour)
-		f.ExpectWrite("admin", f.NewSuspension(suspended), statetest.Succeeded)
-		expectAccess(f, other, true)
+	for order, isOnePerson := range map[string]bool{
+		"6ats": false, "6tas": false, "6tsa": false, "t6sa": false, "ts6a": false, "tsa6": false, "ats6": false, "at6s": false,
+		"6sat": true, "6sta": true, "sa6t": true, "tsa6t": true,
+	} {
+		for suspended, other := range map[string]string{"ann": "shared@a", "shared@a": "ann"} {
+			t.Run(order+"/"+suspended, func(t *testing.T) {
+				f := statetest.NewFixtureOfFormat(t, migration.Format5)
+				for _, step := range order {
+					map[rune]func(){
+						't': func() { requestWithToken(f, "shared@a", oktaID, statetest.Succeeded) },
+						'a': func() { putActiveUser(f, "u", oktaID, "ann", 0) },
+						's': func() { putActiveUser(f, "v", otherOktaID, "shared@a", 0) },
+						'6': func() { f.RaiseFormat(migration.Format6) },
+					}[step]()
+				}
+				f.IssueGrant(other, time.Hour)
+				f.ExpectWrite("admin", f.NewSuspension(suspended), statetest.Succeeded)
+				expectAccess(f, other, !isOnePerson)
+			})
+		}
 	}
+}
+
+func TestNewUserInheritsNoSuspensionFromTheNextUserOfItsTokensName(t *testing.T) {
+	f := statetest.NewFixture(t)
+	requestWithToken(f, "shared@a", oktaID, statetest.Succeeded)
+	putActiveUser(f, "v", otherOktaID, "shared@a", 0)
+	f.ExpectWrite("admin", f.NewSuspension("shared@a"), statetest.Succeeded)
+	putActiveUser(f, "u", oktaID, "ann", 0)
+	f.IssueGrant("ann", time.Hour)
+	expectAccess(f, "ann", true)
 }

@@ -68,12 +68,3 @@ func TestKnownIssueUserWithManyUnconfirmedActivationsCannotBeActivated(t *testin
 	result := f.ApplyWrites("admin", f.ParseWrite(statetest.PutUserFormat, "u", "ann", 66))[0]
 	expectKnownIssue(t, "the activation is refused", result.Error != nil)
 }
-
-func TestKnownIssueUserIsJoinedWithTheEarlierUserOfItsTokensName(t *testing.T) {
-	f := statetest.NewFixture(t)
-	requestWithToken(f, "shared@a", oktaID, statetest.Succeeded)
-	putActiveUser(f, "v", otherOktaID, "shared@a", 0)
-	putActiveUser(f, "u", oktaID, "ann", 0)
-	f.ExpectWrite("admin", f.NewSuspension("ann"), statetest.Succeeded)
-	expectKnownIssue(t, "a user with another external ID is suspended too", f.Machine.GetSummary().Access.IsSuspended("shared@a"))
-}

@@ -75,6 +75,9 @@ func (r personRepair) MigrateUser(user *pb.DirectoryEntry) {
 		history.NeverActive = true
 		e.Directory.PutEntryHistory(user, history)
 	}
+	indexDormantGroups(e, user, listDormantGroups(e, user, func(dormancy tables.Dormancy, group string) bool {
+		return !isDormantGroupOutdated(e, user, dormancy, group, isDormantMember(e, user.EntryId, group))
+	}))
 	unstored := people.FindPerson(user.Target)
 	if unstored.PersonId != "" || entity.GetExternalIDKey(user.ExternalId, user.Target) == "" {
 		return

@@ -32,6 +32,9 @@ func (p *userPlan) applyEffects(e *execution.Context) {
 	for _, name := range p.dormantNames {
 		makeRightsDormant(e, p.user, name, dormantAssignments)
 	}
+	if dormantAssignments != nil {
+		indexDormantGroups(e, p.user, slices.Concat(dormantAssignments.Groups, dormantAssignments.DormantGroups))
+	}
 	if wasUnconfirmed && p.changesPerson {
 		people.IndexUnconfirmedPerson(people.FindPerson(p.previous.Target))
 	}
@@ -73,7 +76,7 @@ func (p *userPlan) transferSubject(e *execution.Context) {
 		resetSubject(e, subject, p.userIDDigest)
 	}
 	if p.changesSubject {
-		e.GetPersonWriter().DeleteOtherUsersTokenIDs(p.user)
+		e.GetPersonWriter().DetachEarlierTokenIDs(p.user, p.changesName)
 	}
 	if p.inheritsSuspension {
 		recordSuspension(e, p.user.Target, "SCIM: an admin suspended this user under an earlier name", false, "")
