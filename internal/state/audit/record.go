@@ -35,6 +35,20 @@ func HashRecord(encoded []byte) []byte {
 // IsCascade reports whether change is a revocation that can have ended grants which it does not name.
 func IsCascade(change *pb.Change) bool { return change.GetCascades() && isRevocation(change.GetKind()) }
 
+// ListChanges returns the change of event, which can be nil, and then those of the further parts of its bundle.
+func ListChanges(event *pb.AuditEvent) []*pb.Change {
+	return append([]*pb.Change{event.GetChange()}, event.GetAdditionalChanges()...)
+}
+
+// HasChange reports whether isSelected accepts a result of ListChanges for an event of record.
+func HasChange(record *pb.AuditRecord, isSelected func(*pb.Change) bool) bool {
+	return slices.ContainsFunc(record.Calls, func(call *pb.AuditCall) bool {
+		return slices.ContainsFunc(call.Events, func(event *pb.AuditEvent) bool {
+			return isSelected(event.GetChange()) || slices.ContainsFunc(event.GetAdditionalChanges(), isSelected)
+		})
+	})
+}
+
 func isRevocation(kind pb.Change_Kind) bool {
 	return slices.Contains([]pb.Change_Kind{
 		pb.Change_GRANT_REVOKED, pb.Change_SUBJECT_REVOKED, pb.Change_SUBJECT_SUSPENDED, pb.Change_ENTITLEMENT_REVOKED,

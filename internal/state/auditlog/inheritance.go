@@ -193,8 +193,8 @@ func getHolder(change *pb.Change) (subject, group string) {
 	}
 }
 
-// listRecordIDs returns the grant or the memberships that change names.
-func listRecordIDs(change *pb.Change) (ids []model.ID) {
+// ListRecordIDs returns the grant or the memberships that change names.
+func ListRecordIDs(change *pb.Change) (ids []model.ID) {
 	if id, err := model.ParseID(change.GetGrantId()); err == nil {
 		return []model.ID{id}
 	}
@@ -233,7 +233,7 @@ func (h *inheritance) addSetChange(event loggedEvent) {
 
 // addEvent applies an event of one of the pass's grantees. Events arrive newest first.
 func (h *inheritance) addEvent(r *Reader, budget *pageBudget, event loggedEvent) {
-	ids := listRecordIDs(event.Change)
+	ids := ListRecordIDs(event.Change)
 	if grantee := entity.JoinGrantee(getHolder(event.Change)); len(ids) == 0 && h.reserveEntries(1, maxInheritanceEntryCount) {
 		h.removalsByGrantee[grantee] = append(h.removalsByGrantee[grantee], event.getPeriod())
 	}

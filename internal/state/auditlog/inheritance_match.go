@@ -66,7 +66,7 @@ func (h *inheritance) findAffectedGroup(event loggedEvent, isRestricted bool, bu
 
 // listLifetimes returns the periods of the records that event names, or an unbounded one for the deletion of a group.
 func (h *inheritance) listLifetimes(event loggedEvent) (lifetimes []period) {
-	for _, id := range listRecordIDs(event.Change) {
+	for _, id := range ListRecordIDs(event.Change) {
 		if held := h.recordsByID[id]; held != nil {
 			lifetimes = append(lifetimes, held.period)
 		}

@@ -165,7 +165,7 @@ func (r *Replay) visitRecord(record *wire.SegmentRecord, visit func(Event)) {
 		if logged.cause != nil {
 			event.Write = nil
 		}
-		for _, event.Change = range append([]*pb.Change{logged.Change}, logged.AdditionalChanges...) {
+		for _, event.Change = range audit.ListChanges(logged.AuditEvent) {
 			// These two kinds replace an earlier change that ends later.
 			isOverride := event.GetKind() == pb.Change_DENY_RULE_PUT || event.GetKind() == pb.Change_GRANT_SHORTENED
 			hasEnded := event.GetExpiresAt() != nil && model.TimeFromProto(event.ExpiresAt) <= r.at && !isOverride && !r.selection.HasExpired

@@ -63,6 +63,18 @@ type recordFilter struct {
 	setChanges setChangeList
 	// grantees are those whose ends by cascade the scan needs.
 	grantees []string
+	// listsHiddenEnds is set if the scan names no grantee, and its resource or scope can exclude the cause of an end that it includes.
+	listsHiddenEnds bool
+}
+
+// canEndOtherResources reports whether change can end grants whose resources it does not name.
+func canEndOtherResources(change *pb.Change) bool {
+	return audit.IsCascade(change) && change.Kind != pb.Change_GRANT_REVOKED
+}
+
+// needsEnds reports whether the scan can select an end by cascade of record.
+func (f *recordFilter) needsEnds(record *pb.AuditRecord) bool {
+	return f.grantees != nil || f.listsHiddenEnds && audit.HasChange(record, canEndOtherResources)
 }
 
 func (f *recordFilter) selectsRecord(sequence uint64, encoded []byte) bool {
@@ -180,7 +192,7 @@ func (s *scan) scanWindow(w *window, first uint64) {
 			s.decodedBytes += len(value)
 			stored, isDecoded := s.decodeRecord(key, value)
 			record := &wire.SegmentRecord{Record: stored.Record}
-			if s.grantees != nil && isDecoded {
+			if isDecoded && s.needsEnds(record.Record) {
 				s.setError(s.Cascades.ResolveCascades([]*wire.SegmentRecord{record}, s.grantees, func() {}))
 			}
 			isDone = isDecoded && s.readRecord(record)
@@ -194,7 +206,7 @@ func (s *scan) scanWindow(w *window, first uint64) {
 
 func (s *scan) scanSegment(span Span) {
 	if s.overlapsTime(span) {
-		if span.HasUnknownCascade && s.grantees != nil {
+		if span.HasUnknownCascade && (s.grantees != nil || s.listsHiddenEnds) {
 			s.addGap(span, pb.AuditGap_CASCADE_UNKNOWN)
 		}
 		keys, requiredText := s.keys, s.text

@@ -143,6 +143,8 @@ func (s *search) newFilter() recordFilter {
 	}
 	if grantee := s.getGrantee(); grantee != "" {
 		filter.grantees = []string{grantee}
+	} else {
+		filter.listsHiddenEnds = (s.Request.GetResource() != "" || s.Scope != nil) && !filter.isSecurityOnly
 	}
 	var groups []string
 	if s.history != nil {
@@ -169,11 +171,11 @@ func (s *search) searchRecord(record *wire.SegmentRecord) bool {
 	if len(s.gaps) >= maxGapCount {
 		return false
 	}
-	if record.HasUnknownCascade && s.grantees != nil {
+	if record.HasUnknownCascade && s.needsEnds(record.Record) {
 		header := &wire.SegmentHeader{FirstSequence: sequence, LastSequence: sequence, MinFloorUnixNanos: floor, MaxFloorUnixNanos: floor}
 		s.addGap(Span{SegmentHeader: header}, pb.AuditGap_CASCADE_UNKNOWN)
 	}
-	events := slices.DeleteFunc(listEvents(record), func(event loggedEvent) bool { return event.cause != nil && !s.selectsEnd(event) })
+	events := s.listSelectedEvents(record)
 	for position, event := range slices.Backward(events) {
 		if position < s.next.eventCount && !s.searchEvent(record.Record, event) {
 			s.next.eventCount = position + 1
@@ -189,13 +191,8 @@ func (s *search) searchEvent(record *pb.AuditRecord, event loggedEvent) bool {
 	if s.matchBudget.isExhausted() {
 		return false
 	}
-	if s.Scope != nil {
-		if event.AuditEvent = limitEvent(event.AuditEvent, s.Scope); event.AuditEvent == nil {
-			return true
-		}
-	}
-	candidate := s.classifyEvent(event)
-	if !s.matchesEvent(candidate) {
+	candidate, isMatch := s.filterEvent(event)
+	if !isMatch {
 		return true
 	}
 	match := s.newMatch(record, candidate)
@@ -205,6 +202,17 @@ func (s *search) searchEvent(record *pb.AuditRecord, event loggedEvent) bool {
 	}
 	s.matches = append(s.matches, match)
 	return true
+}
+
+// filterEvent returns what the caller may read of event, and whether that matches the query.
+func (s *search) filterEvent(event loggedEvent) (candidate searchedEvent, isMatch bool) {
+	if s.Scope != nil {
+		if event.AuditEvent = limitEvent(event.AuditEvent, s.Scope); event.AuditEvent == nil {
+			return candidate, false
+		}
+	}
+	candidate = s.classifyEvent(event)
+	return candidate, s.matchesEvent(candidate)
 }
 
 type searchedEvent struct {
@@ -227,15 +235,32 @@ func (s *search) classifyEvent(event loggedEvent) searchedEvent {
 	return result
 }
 
-// selectsEnd reports whether an end by cascade concerns the query's grantees, and says more about them than its cause does.
-func (s *search) selectsEnd(event loggedEvent) bool {
+// listSelectedEvents returns the events of record, and the ends by cascade that selectsEnd accepts.
+func (s *search) listSelectedEvents(record *wire.SegmentRecord) []loggedEvent {
+	events, isCauseListed := listEvents(record), false
+	selected := make([]loggedEvent, 0, len(events))
+	for position, event := range events {
+		if event.cause != nil && events[position-1].cause == nil {
+			_, isCauseListed = s.filterEvent(events[position-1])
+		}
+		if event.cause == nil || s.selectsEnd(event, isCauseListed) {
+			selected = append(selected, event)
+		}
+	}
+	return selected
+}
+
+// selectsEnd reports whether an end by cascade concerns the query, and says more about its grantees than the result does without it.
+func (s *search) selectsEnd(event loggedEvent, isCauseListed bool) bool {
 	cause, end := event.cause, event.Change
 	_, holder := getHolder(end)
 	switch group := s.Request.GetGroup(); {
+	case s.grantees == nil:
+		return s.listsHiddenEnds && !isCauseListed && canEndOtherResources(cause)
 	case s.Subject == "":
-		return group != "" && (cause.GetKind() != pb.Change_GROUP_DELETED || cause.GetGroup() != group)
+		return !isCauseListed || cause.GetKind() != pb.Change_GROUP_DELETED || cause.GetGroup() != group
 	case end.GetSubject() == s.Subject:
-		return group != "" || end.GetKind() != pb.Change_MEMBER_REMOVED || cause.GetSubject() != s.Subject
+		return !isCauseListed || !audit.IsSubjectRevocation(cause.GetKind()) || cause.GetSubject() != s.Subject
 	default:
 		return s.groups[holder]
 	}

@@ -27,11 +27,15 @@ type resolver struct {
 	// grantees and isRevokedIndex are the cache of hasRevokedGrant.
 	grantees       []string
 	isRevokedIndex map[uint64]bool
+	deletions      *tables.GroupDeletionFinder
 }
 
 // NewResolver returns a resolver that is valid until snapshot is closed.
 func NewResolver(snapshot *tables.Snapshot) auditlog.CascadeResolver {
-	return &resolver{view: snapshot, idsByListing: map[keyspace.Listing][]model.ID{}, recordsByID: map[model.ID]entity.Grant{}}
+	return &resolver{
+		view: snapshot, idsByListing: map[keyspace.Listing][]model.ID{}, recordsByID: map[model.ID]entity.Grant{},
+		deletions: tables.NewGroupDeletionFinder(snapshot.View),
+	}
 }
 
 // ResolveCascades finds the grants and memberships that the records' revocations ended without naming
@@ -54,24 +58,27 @@ func (r *resolver) ResolveCascades(records []*wire.SegmentRecord, grantees []str
 
 // resolveRecord sets the cascades of result as far as idsByListing has their listings.
 func (r *resolver) resolveRecord(result *wire.SegmentRecord, grantees []string) {
-	record := result.Record
 	result.CascadeEnds = nil
-	// A batch can revoke one tree many times, or each of its subtrees.
-	isVisited, isResolved := map[model.ID]bool{}, map[[5]string]bool{}
+	if !audit.HasChange(result.Record, audit.IsCascade) {
+		return
+	}
+	result.HasUnknownCascade = model.TimeFromProto(result.Record.TimeFloor) <= r.view.Summary.Floor.Add(-model.RetryWindow)
+	t := traversal{
+		resolver: r, record: result.Record, selectedGrantees: grantees, isCreated: map[model.ID]bool{},
+		isVisited: map[model.ID]bool{}, isListedMembership: map[model.ID]bool{}, createdCounts: map[removalTarget]int{},
+	}
 	var position uint32
-	for _, call := range record.Calls {
+	for _, call := range result.Record.Calls {
 		for _, event := range call.Events {
-			change := event.GetChange()
-			target := [5]string{change.GetSubject(), change.GetGrantId(), change.GetEntitlementId(), change.GetGroup(), change.GetMemberGroup()}
-			if audit.IsCascade(change) && !isResolved[target] {
-				isResolved[target] = true
-				result.HasUnknownCascade = model.TimeFromProto(record.TimeFloor) <= r.view.Summary.Floor.Add(-model.RetryWindow)
-				ends := r.listMembershipEnds(change, record, grantees)
-				if grantees == nil || r.hasRevokedGrant(grantees, record.Index) {
-					ends = append(ends, r.listCascadeEnds(change, record, isVisited)...)
-				}
-				for _, end := range ends {
-					result.CascadeEnds = append(result.CascadeEnds, &wire.CascadeEnd{EventPosition: position, Change: end})
+			for _, change := range audit.ListChanges(event) {
+				if kind := change.GetKind(); kind == pb.Change_GRANT_CREATED || kind == pb.Change_MEMBER_ADDED {
+					for _, id := range auditlog.ListRecordIDs(change) {
+						t.isCreated[id] = true
+					}
+				} else if audit.IsCascade(change) || audit.IsCascade(event.GetChange()) {
+					for _, end := range t.listEnds(change) {
+						result.CascadeEnds = append(result.CascadeEnds, &wire.CascadeEnd{EventPosition: position, Change: end})
+					}
 				}
 			}
 			position++
@@ -92,95 +99,6 @@ func (r *resolver) hasRevokedGrant(grantees []string, revokedIndex uint64) bool 
 		}
 	}
 	return r.isRevokedIndex[revokedIndex]
-}
-
-// listMembershipEnds returns the memberships that ended with the subject or the group that change removed.
-// Of a deleted group's members it returns only grantees, unless that is nil. Within one log entry, a membership's
-// own removal takes precedence, and then its member's.
-func (r *resolver) listMembershipEnds(change *pb.Change, record *pb.AuditRecord, grantees []string) (ends []*pb.Change) {
-	addEnds := func(kind keyspace.ListingKind, key string, isEnded func(entity.Grant) bool) {
-		for _, id := range r.listAllIDs(keyspace.NewListing(kind, key)) {
-			if m, exists := r.findRecord(id); exists && m.GetValidity().ExpiresAt > model.TimeFromProto(record.TimeFloor) && isEnded(m) {
-				ends = append(ends, m.ToMembershipChange(pb.Change_MEMBER_REMOVED))
-			}
-		}
-	}
-	addEndsOfMember := func(member string) {
-		addEnds(keyspace.ListingByMember, member, func(m entity.Grant) bool {
-			deletedIndex := r.view.Groups.GetGroup(m.MemberOf).DeletedIndex
-			return m.Subject == member && m.RevokedIndex == 0 && r.view.Grants.GetRevokedIndex(m.ID) == record.Index &&
-				(deletedIndex == 0 || deletedIndex >= record.Index)
-		})
-	}
-	isEndedByDeletion := func(m entity.Grant) bool {
-		revokedIndex := r.view.Grants.GetRevokedIndex(m.ID)
-		return m.MemberOf == change.Group && (revokedIndex == 0 || revokedIndex > record.Index)
-	}
-	switch {
-	case change.Kind == pb.Change_SUBJECT_REVOKED, change.Kind == pb.Change_SUBJECT_SUSPENDED:
-		addEndsOfMember(change.Subject)
-	case change.Kind == pb.Change_GROUP_DELETED && r.view.Groups.GetGroup(change.Group).DeletedIndex == record.Index:
-		addEndsOfMember(model.GetGroupKey(change.Group))
-		if grantees == nil {
-			addEnds(keyspace.ListingByGroup, change.Group, isEndedByDeletion)
-		}
-		for _, grantee := range grantees {
-			addEnds(keyspace.ListingByMember, grantee, isEndedByDeletion)
-		}
-	}
-	return ends
-}
-
-// listCascadeEnds traverses the grants that change revoked, except for those in isVisited.
-func (r *resolver) listCascadeEnds(change *pb.Change, record *pb.AuditRecord, isVisited map[model.ID]bool) (ends []*pb.Change) {
-	for pending := r.listCascadeRoots(change); len(pending) > 0; pending = pending[1:] {
-		id := pending[0]
-		if isVisited[id] || r.view.Grants.GetRevokedIndex(id) != record.Index {
-			continue
-		}
-		isVisited[id] = true
-		dependents := keyspace.NewListing(keyspace.ListingByParent, id.String())
-		if id.String() == change.GrantId {
-			pending = append(pending, r.listAllIDs(dependents)...)
-			continue
-		}
-		ended, exists := r.findRecord(id)
-		if !exists || ended.GetValidity().ExpiresAt <= model.TimeFromProto(record.TimeFloor) {
-			continue
-		}
-		isNamed := change.GrantId == "" && change.Group == "" && ended.Subject == change.Subject
-		if ended.MemberOf == "" && !isNamed {
-			ends = append(ends, ended.FillChange(&pb.Change{}, pb.Change_GRANT_REVOKED))
-		}
-		if ended.DelegationDepth > 0 || ended.MemberOf != "" {
-			pending = append(pending, r.listAllIDs(dependents)...)
-		}
-	}
-	return ends
-}
-
-// listCascadeRoots returns the grants that change may have revoked directly.
-func (r *resolver) listCascadeRoots(change *pb.Change) (roots []model.ID) {
-	switch change.Kind {
-	case pb.Change_GRANT_REVOKED:
-		id, _ := model.ParseID(change.GrantId)
-		return []model.ID{id}
-	case pb.Change_SUBJECT_REVOKED, pb.Change_SUBJECT_SUSPENDED:
-		return r.listAllIDs(keyspace.NewListing(keyspace.ListingBySubject, change.Subject))
-	case pb.Change_GROUP_DELETED:
-		if root := r.view.Groups.GetRootID(change.Group); !root.IsZero() {
-			roots = r.listAllIDs(keyspace.NewListing(keyspace.ListingByParent, root.String()))
-		}
-		return append(roots, r.listAllIDs(keyspace.NewListing(keyspace.ListingBySubject, model.GetGroupKey(change.Group)))...)
-	case pb.Change_MEMBER_REMOVED:
-		for _, text := range change.MembershipIds {
-			id, _ := entity.MembershipIDKind.ParseID(text)
-			roots = append(roots, id)
-		}
-	case pb.Change_ENTITLEMENT_REVOKED:
-		return r.listElevations(change.EntitlementId)
-	}
-	return roots
 }
 
 // listElevations scans the requests, because the grants from format 1 are not listed under their entitlement.

@@ -199,18 +199,6 @@ func (s *Snapshot) FindSubjectRevocation(id model.ID) (throughSequence, index ui
 	return 0, 0
 }
 
-// FindGroupDeletion returns the sequence of the RevokeSubject that the deletion of group caused, or math.MaxUint64.
-func (s *Snapshot) FindGroupDeletion(group string) (throughSequence uint64) {
-	if ref := s.reader.findName(model.GetGroupKey(group)); ref != 0 {
-		if revocations := &s.reader.arena.getName(ref).revocations; !revocations.isEmpty() {
-			if revocation := revocations.findFirst(s.reader.arena, compareWithRevocation(0, 0)); revocation != nil {
-				return revocation.throughSequence
-			}
-		}
-	}
-	return math.MaxUint64
-}
-
 // ListCoveringPatterns returns patterns that include each stored one that covers a valid path. It stops after maxCount.
 func (s *Snapshot) ListCoveringPatterns(path string, maxCount int) (patterns []string, isComplete bool) {
 	var split splitPath

@@ -12,6 +12,7 @@ import (
 	"polaris.example/grantd/internal/state/access"
 	"polaris.example/grantd/internal/state/entity"
 	"polaris.example/grantd/internal/state/keyspace"
+	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/state/validation"
 	"polaris.example/grantd/internal/wire"
 )
@@ -137,15 +138,12 @@ func (r *Reader) ListMemberships(caller *wire.Caller, request *pb.ListMembership
 	if refusal = cmp.Or(pageRefusal, refusal); refusal != nil {
 		return nil, r.finishQuery(0, refusal)
 	}
-	group := &pb.Group{}
+	deletions := tables.NewGroupDeletionFinder(r.view.View)
 	for g := range r.walkMembershipCandidates(filter, request.GetIncludeInactive()) {
 		var membership *pb.Membership
 		isMatch := r.view.Grants.IsRetained(g) && filter.matchesRecord(g)
 		if isMatch {
-			if group.Name != g.MemberOf {
-				group = r.view.Groups.GetGroup(g.MemberOf)
-			}
-			membership = g.ToMembership(getEndIndex(r.view.Grants.GetRevokedIndex(g.ID), group))
+			membership = g.ToMembership(getEndIndex(r.view.Grants.GetRevokedIndex(g.ID), deletions.FindDeletion(g).GetIndex()))
 			isMatch = request.GetIncludeInactive() || membership.RevokedIndex == 0 && g.GetValidity().ExpiresAt > r.summary.Floor
 		}
 		if isMatch && request.GetIncludeInherited() && !r.visibility.canListMemberships(caller, g.Subject, g.MemberOf) {
@@ -158,7 +156,7 @@ func (r *Reader) ListMemberships(caller *wire.Caller, request *pb.ListMembership
 	return &pb.ListMembershipsResponse{Memberships: result.items, NextPageToken: result.nextToken}, r.finishQuery(r.summary.Index, nil)
 }
 
-// getEndIndex returns the index that ended a membership in group, by its revocation or by the deletion of group, or 0.
-func getEndIndex(revokedIndex uint64, group *pb.Group) uint64 {
-	return min(cmp.Or(revokedIndex, group.DeletedIndex), cmp.Or(group.DeletedIndex, revokedIndex))
+// getEndIndex returns the index that ended a membership, by its revocation or by the deletion of its group, or 0.
+func getEndIndex(revokedIndex, deletedIndex uint64) uint64 {
+	return min(cmp.Or(revokedIndex, deletedIndex), cmp.Or(deletedIndex, revokedIndex))
 }

@@ -44,12 +44,13 @@ func (r *Reader) listAncestors(member string) ([]string, *apierror.Error) {
 type grantSource struct{ view *tables.Snapshot }
 
 func (s grantSource) WalkHeldRecords(grantees []string, after model.ID) iter.Seq2[entity.Grant, uint64] {
+	deletions := tables.NewGroupDeletionFinder(s.view.View)
 	return func(yield func(entity.Grant, uint64) bool) {
 		listings := keyspace.NewListings(keyspace.ListingBySubject, grantees)
 		for g := range s.view.WalkGrants(s.view.Listings.MergeListings(s.view.Listings.ListSearchedBuckets(true), after, listings...)) {
 			revokedIndex := s.view.Grants.GetRevokedIndex(g.ID)
 			if g.MemberOf != "" {
-				revokedIndex = getEndIndex(revokedIndex, s.view.Groups.GetGroup(g.MemberOf))
+				revokedIndex = getEndIndex(revokedIndex, deletions.FindDeletion(g).GetIndex())
 			}
 			if slices.Contains(grantees, g.Subject) && !yield(g, revokedIndex) {
 				return

@@ -29,11 +29,12 @@ type Reporter struct {
 	// buckets is nil until the first count.
 	buckets            []keyspace.Bucket
 	remainingReadCount int
+	deletions          *tables.GroupDeletionFinder
 }
 
 // NewReporter returns a reporter that reads view.
 func NewReporter(view *tables.View) *Reporter {
-	return &Reporter{View: view, remainingReadCount: maxRemovalReadCount}
+	return &Reporter{View: view, remainingReadCount: maxRemovalReadCount, deletions: tables.NewGroupDeletionFinder(view)}
 }
 
 // ReportRemoval returns the complete form of result.Removal, or nil if the view precedes result or cannot be read.
@@ -120,8 +121,7 @@ func (r *Reporter) isEndedBy(snapshot *index.Snapshot, g entity.Grant, operation
 		return false
 	}
 	if g.MemberOf != "" {
-		deletedIndex := r.Groups.GetGroup(g.MemberOf).DeletedIndex
-		if deletedIndex != 0 && deletedIndex < revokedIndex || deletedIndex == revokedIndex && snapshot.FindGroupDeletion(g.MemberOf) < sequence {
+		if deletion := r.deletions.FindDeletion(g); !deletion.IsZero() && deletion.GetSequence() < sequence {
 			return false
 		}
 	}

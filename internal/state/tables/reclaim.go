@@ -7,6 +7,7 @@ import (
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/state/auditlog"
 	"polaris.example/grantd/internal/state/keyspace"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -155,15 +156,27 @@ func (s sweeper) reviewSubjectRevocations(reclaimable keyspace.Bucket, maxCount 
 	return len(dueKeys) > 0
 }
 
-// reviewSubjectRevocation deletes a revocation or, if grants that it revoked remain, files it under the last bucket that has one.
+// reviewSubjectRevocation deletes a revocation or, if records that it ended remain, files it for another review.
+// That is due when their last bucket is reclaimable, but at the latest one retry window from now, because a purge deletes them earlier.
 func (s sweeper) reviewSubjectRevocation(key []byte, reclaimable keyspace.Bucket) {
 	var revocation wire.StoredSubjectRevocation
 	s.getValue(key, &revocation)
 	s.deleteKey(key)
 	through := parseTrailingID(key)
-	bySubject := keyspace.NewListing(keyspace.ListingBySubject, revocation.Subject)
+	listings := []keyspace.Listing{keyspace.NewListing(keyspace.ListingBySubject, revocation.Subject)}
+	followsRecords := s.HasRule(migration.RevocationsFollowTheirRecords)
+	if group, isGroup := model.ParseGroupKey(revocation.Subject); isGroup && followsRecords {
+		// GroupDeletionFinder needs the deletion of a group for as long as its memberships are stored.
+		listings = append(listings, keyspace.NewListing(keyspace.ListingByGroup, group))
+	}
 	for _, b := range slices.Backward(s.Summary.buckets.listBucketsAbove(reclaimable)) {
-		if first := s.Listings.appendListedIDs(nil, b, bySubject, model.ID{}, 1); len(first) > 0 && first[0].Compare(through) < 0 {
+		if slices.ContainsFunc(listings, func(l keyspace.Listing) bool {
+			first := s.Listings.appendListedIDs(nil, b, l, model.ID{}, 1)
+			return len(first) > 0 && first[0].Compare(through) < 0
+		}) {
+			if followsRecords {
+				b = min(b, max(keyspace.GetLastEndedBucket(s.Summary.Floor), reclaimable+1))
+			}
 			s.putValue(newSubjectRevocationKey(b, through), &revocation)
 			return
 		}
