@@ -725,7 +725,9 @@ type Exclusion struct {
 	// The rule's pattern.
 	Resource string `protobuf:"bytes,2,opt,name=resource,proto3" json:"resource,omitempty"`
 	// The rule's actions among those of the access.
-	Actions       []string `protobuf:"bytes,3,rep,name=actions,proto3" json:"actions,omitempty"`
+	Actions []string `protobuf:"bytes,3,rep,name=actions,proto3" json:"actions,omitempty"`
+	// Only for the subject "*": the rule's excepted groups, whose members keep this part of the access.
+	ExceptGroups  []string `protobuf:"bytes,4,rep,name=except_groups,json=exceptGroups,proto3" json:"except_groups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -777,6 +779,13 @@ func (x *Exclusion) GetResource() string {
 func (x *Exclusion) GetActions() []string {
 	if x != nil {
 		return x.Actions
+	}
+	return nil
+}
+
+func (x *Exclusion) GetExceptGroups() []string {
+	if x != nil {
+		return x.ExceptGroups
 	}
 	return nil
 }
@@ -915,11 +924,12 @@ const file_grantd_v1_lookup_proto_rawDesc = "" +
 	"exclusions\x12\x1e\n" +
 	"\n" +
 	"conditions\x18\f \x03(\tR\n" +
-	"conditions\"^\n" +
+	"conditions\"\x83\x01\n" +
 	"\tExclusion\x12\x1b\n" +
 	"\tdeny_rule\x18\x01 \x01(\tR\bdenyRule\x12\x1a\n" +
 	"\bresource\x18\x02 \x01(\tR\bresource\x12\x18\n" +
-	"\aactions\x18\x03 \x03(\tR\aactions\"\x80\x01\n" +
+	"\aactions\x18\x03 \x03(\tR\aactions\x12#\n" +
+	"\rexcept_groups\x18\x04 \x03(\tR\fexceptGroups\"\x80\x01\n" +
 	"\bPathLink\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12#\n" +
 	"\rmembership_id\x18\x02 \x01(\tR\fmembershipId\x129\n" +

@@ -109,7 +109,11 @@ func (t *table) addDenyRuleFields(rule *pb.DenyRule) {
 func formatRestrictedResource(found *pb.Access) string {
 	parts := []string{found.GetResource() + formatConditions(found.GetConditions()...)}
 	for _, exclusion := range found.GetExclusions() {
-		parts = append(parts, fmt.Sprintf("(except %s on %s)", strings.Join(exclusion.GetActions(), ","), exclusion.GetResource()))
+		text := fmt.Sprintf("except %s on %s", strings.Join(exclusion.GetActions(), ","), exclusion.GetResource())
+		if groups := exclusion.GetExceptGroups(); len(groups) > 0 {
+			text += ", unless a member of " + strings.Join(groups, " or ")
+		}
+		parts = append(parts, "("+text+")")
 	}
 	return strings.Join(parts, " ")
 }

@@ -30,13 +30,6 @@ const (
 	approvalPolicy = `required_approvals: 1 approvers {subjects: "bob"}`
 )
 
-// Effective access omits the group that a deny rule excepts from a grant to everyone.
-func TestKnownIssueLookupOmitsAnExceptedGroup(t *testing.T) {
-	f := startPageFixture(t, oncallGroup, everyoneGrant, freezeRule,
-		`add_member {group: "oncall" subject: "oncall-engineer" ttl {seconds: 3600}}`)
-	f.expectMissingText(f.getText(testAdmin, "lookup?action=read&resource=prod/db"), "oncall")
-}
-
 // Effective access presents a grant to everyone as the subject's own.
 func TestKnownIssueGrantToEveryoneIsShownAsTheSubjectsOwn(t *testing.T) {
 	f := startPageFixture(t, everyoneGrant)

@@ -5,6 +5,7 @@ import (
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/protocol/check/freshness"
 	"polaris.example/grantd/internal/protocol/clock"
+	"polaris.example/grantd/internal/state/entity"
 	"polaris.example/grantd/internal/state/queries"
 	"polaris.example/grantd/internal/wire"
 )
@@ -58,6 +59,7 @@ func (r *Read) executeQuery(view *View, kind freshness.ProofKind, now clock.Read
 		return apierror.New(apierror.Recovering, "the state is being replaced: %v", err)
 	}
 	defer reader.Close()
+	reader.SetReleasedFloor(view.MaxFinalExpiry.Add(-entity.MinRenewalMargin))
 	summary := reader.GetSummary()
 	interval, failure := r.Wait.arrival.getInterval(view.Estimate, kind, now, 0, summary.Floor)
 	if failure == nil && view.ClockFailure == nil {

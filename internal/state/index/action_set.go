@@ -37,9 +37,14 @@ func isActionSetKey(text string) bool { return strings.HasPrefix(text, actionSet
 // PutActionSet stores the next version of an action set. Its cost does not depend on the grants that refer to the set.
 func (x *Index) PutActionSet(version model.ActionSet) {
 	key := actionSetPrefix + version.Name
-	ref := x.acquireName(key, x.hasher.hashText(key))
+	hash, baseIndex := x.hasher.hashText(key), version.ChangedIndex
+	// A load adds the grants first. If none names the set, no reader needs an earlier version, so the set counts as empty until now.
+	if x.findName(key, hash) == 0 {
+		baseIndex = min(baseIndex, 1)
+	}
+	ref := x.acquireName(key, hash)
 	set := allocator.MarkWritten(&x.arena.Allocator, x.arena.getActionSet(ref))
-	if !set.baseIndex.CompareAndSwap(0, version.ChangedIndex) {
+	if !set.baseIndex.CompareAndSwap(0, baseIndex) {
 		x.releaseName(ref) // The first version holds the name.
 	}
 	var old []reference

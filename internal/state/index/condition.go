@@ -27,8 +27,6 @@ type conditionVersion struct {
 	requiredGroups nameSet
 	isDeleted      bool
 	coercesValues  bool
-	// isFirst is set if the index has never had an earlier version.
-	isFirst bool
 }
 
 // ConditionWriter changes the conditions of an Index. It belongs to the index's writer.
@@ -44,7 +42,7 @@ func (w *ConditionWriter) PutCondition(next model.Condition) {
 	name := x.acquireName(key, x.hasher.hashText(key))
 	head, ref := allocator.MarkWritten(&x.arena.Allocator, x.arena.getConditionHead(name)), x.arena.AllocateBlock(conditionVersionBytes)
 	version := x.arena.getConditionVersion(ref)
-	version.index, version.isDeleted, version.isFirst = next.ChangedIndex, next.IsDeleted, head.latest.Load() == 0
+	version.index, version.isDeleted = next.ChangedIndex, next.IsDeleted
 	if version.coercesValues = next.CoercesValues; next.Expression != "" {
 		version.expression = x.acquireName(expressionPrefix+next.Expression, x.hasher.hashText(expressionPrefix+next.Expression))
 	}

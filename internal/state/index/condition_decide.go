@@ -141,7 +141,7 @@ func (r policyReader) evaluateCondition(name reference) conditionResult {
 }
 
 // findConditionVersion returns the version at the horizon or nil, and an index since which that has been so.
-// If the version is discarded, that index is above the horizon.
+// If the version is discarded or was not loaded, that index is above the horizon. A condition precedes every grant that names it.
 func (r policyReader) findConditionVersion(name reference) (_ *conditionVersion, changedIndex uint64) {
 	changedIndex = r.index.denyRules.baseIndex.Load()
 	for ref := r.arena.getConditionHead(name).latest.Load(); ref != 0; {
@@ -150,11 +150,7 @@ func (r policyReader) findConditionVersion(name reference) (_ *conditionVersion,
 		if version.index <= r.horizon.Index {
 			return version, version.index
 		}
-		if ref = version.previous.Load(); !version.isFirst {
-			changedIndex = version.index
-		} else {
-			changedIndex = min(r.index.denyRules.baseIndex.Load(), r.horizon.Index)
-		}
+		ref, changedIndex = version.previous.Load(), version.index
 	}
 	r.lacksVersion = r.lacksVersion || changedIndex > r.horizon.Index
 	return nil, changedIndex

@@ -100,6 +100,9 @@ func (s denyRuleSet) restrictAccess(subject string, actions []string, pattern mo
 		hasAllActions := slices.Contains(result.actions, model.AllActions)
 		if hasAllActions || !isCovered && copiedBytes <= maxResultBytes {
 			exclusion := &pb.Exclusion{DenyRule: rule.Name, Resource: rule.Resource, Actions: denied}
+			if subject == model.EveryoneGroup {
+				exclusion.ExceptGroups = rule.ExceptGroups
+			}
 			if result.exclusions = append(result.exclusions, exclusion); !hasAllActions {
 				copiedBytes += exclusion.SizeVT()
 			}

@@ -95,6 +95,9 @@ func (r *Reader) ExplainCheck(caller *wire.Caller, request *pb.CheckRequest, int
 	rules, rulesStartAt := e.explainDenyRules()
 	for _, c := range candidates {
 		response.Candidates = append(response.Candidates, restrictCandidate(e.explainCandidate(c), rules, rulesStartAt))
+		// An uncertain candidate would contradict a decision that ranks lower, although no renewal can turn that into an allow.
+		r.awaitsFinalExpiry = r.awaitsFinalExpiry || e.hasUncertainExpiry(c) && decision.Reason != pb.Reason_DENIED_BY_RULE &&
+			model.CompareReasons(decision.Reason, pb.Reason_VALIDITY_UNCERTAIN) > 0
 	}
 	// A subject without a grant on the path learns nothing of its rules.
 	if len(candidates) > 0 || r.summary.Access.IsAuthorized(caller, access.ListDenyRules, model.Pattern{Text: query.Resource}) {
@@ -256,6 +259,11 @@ func hasEnded(reason pb.Reason) bool {
 	return reason == pb.Reason_EXPIRED || reason == pb.Reason_REVOKED
 }
 
+// hasUncertainExpiry reports whether c has expired, and a delayed write can still renew it.
+func (e *explainer) hasUncertainExpiry(c candidate) bool {
+	return c.reason == pb.Reason_EXPIRED && c.getExpiry() > getMaxFinalExpiry(e.Reader)
+}
+
 func (e *explainer) explainCandidate(c candidate) *pb.ExplainedGrant {
 	notBefore, expiresAt := c.getStart(), c.getExpiry()
 	result := &pb.ExplainedGrant{
@@ -267,7 +275,7 @@ func (e *explainer) explainCandidate(c candidate) *pb.ExplainedGrant {
 		Path:      convertPath(c.membership.Path),
 		ExpiresAt: expiresAt.ToProto(),
 	}
-	if c.reason == pb.Reason_EXPIRED && expiresAt > getMaxFinalExpiry(e.Reader) {
+	if e.hasUncertainExpiry(c) {
 		result.Reason = pb.Reason_VALIDITY_UNCERTAIN
 		result.Explanation = fmt.Sprintf("it expired at %s, unless a delayed write renews it", expiresAt)
 		return result

@@ -94,3 +94,32 @@ func TestExplanationOfAnAllowCallsNoRenewableGrantExpired(t *testing.T) {
 	testutil.RequireEqual(t, "the explanation waits", reader.AwaitsFinalExpiry(), false)
 	testutil.RequireEqual(t, "reason of the shorter grant", response.Candidates[1].Reason, pb.Reason_VALIDITY_UNCERTAIN)
 }
+
+func TestFinalExplanationOfAnExpiryHasNoUncertainCandidate(t *testing.T) {
+	f := statetest.NewFixture(t)
+	f.RunWrite("admin", `put_condition {name: "never" expression: "false"}`)
+	f.RunWrite("admin", `grant {subject: "alice" resource: "docs/a" actions: "read" condition: "never" ttl {seconds: 60}}`)
+	f.Now = f.Now.Add(2 * time.Minute)
+	reader, request := f.NewReader(), &pb.CheckRequest{Subject: "alice", Action: "read", Resource: "docs/a"}
+	response, err := reader.ExplainCheck(statetest.NewCaller("auditor"), request, f.GetInterval())
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, "reason of the decision", response.Decision.Reason, pb.Reason_EXPIRED)
+	isUncertain := !reader.AwaitsFinalExpiry() && response.Candidates[0].Reason == pb.Reason_VALIDITY_UNCERTAIN
+	testutil.RequireEqual(t, "the final explanation has an uncertain candidate", isUncertain, false)
+}
+
+func TestListWaitsForAFloorThatHasJumped(t *testing.T) {
+	f := statetest.NewFixture(t)
+	f.IssueGrant("alice", time.Second)
+	floorBeforeJump := f.Machine.GetSummary().Floor
+	f.AdvanceTime(20 * time.Minute)
+	f.IssueGrant("bob", time.Hour)
+	f.AdvanceTime(time.Second)
+	for releasedFloor, expected := range map[model.Time]bool{floorBeforeJump: true, f.Machine.GetSummary().Floor: false} {
+		reader := f.NewReader()
+		reader.SetReleasedFloor(releasedFloor)
+		page, err := reader.ListGrants(statetest.NewCaller("auditor"), &pb.ListGrantsRequest{Subject: "alice"})
+		testutil.RequireNoError(t, err)
+		testutil.RequireEqual(t, "the list depends on the last entry", page.Index == f.Machine.GetSummary().Index, expected)
+	}
+}

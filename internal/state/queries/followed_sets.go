@@ -21,7 +21,7 @@ func listFollowedSets(view *tables.Snapshot, g entity.Grant) (sets []string) {
 }
 
 // hasActionThroughSet reports whether g is a delegation or an elevation that follows set, and still has one of its actions.
-func (r *Reader) hasActionThroughSet(snapshot *index.Snapshot, g entity.Grant, set string) bool {
+func hasActionThroughSet(r *Reader, snapshot *index.Snapshot, g entity.Grant, set string) bool {
 	isFromSet := func(action string) bool {
 		return entity.ContainsSorted(r.view.ActionSets.GetSet(set).Actions, action) && snapshot.HasAction(g.ID, action)
 	}

@@ -20,7 +20,7 @@ import (
 // shortListingLength is the number of grants that cost about as much to read as choosing a shorter listing does.
 const shortListingLength = 256
 
-// maxReleaseLag exceeds how far the floor of a serving replica is behind another's. A list examines the grants that expired within it.
+// maxReleaseLag exceeds how far the released floor usually is behind the applied one. A list examines the grants that expired within it.
 const maxReleaseLag = time.Minute
 
 const coveredPathField = "covered_path"
@@ -72,6 +72,10 @@ func (r *Reader) ListGrants(caller *wire.Caller, request *pb.ListGrantsRequest) 
 
 	if subject := caller.GetSubject(); !r.visibility.isAuditor(caller) {
 		filter.presentUser = subject
+	}
+	if r.hasUnreleasedJump {
+		// Another replica can still list a grant that expired too long before this floor to be a candidate.
+		r.changedIndex = r.summary.Index
 	}
 	for g := range r.walkCandidates(filter, after) {
 		var listed *pb.Grant
@@ -162,7 +166,7 @@ func (r *Reader) matchesFilter(g entity.Grant, filter grantFilter) bool {
 func (r *Reader) matchesActions(snapshot *index.Snapshot, g entity.Grant, request *pb.ListGrantsRequest) bool {
 	set := request.GetActionSet()
 	hasSet := set == "" || slices.Contains(g.ActionSets, set) || slices.Contains(g.RequestedActionSets, set) ||
-		request.GetIncludeDerived() && r.hasActionThroughSet(snapshot, g, set)
+		request.GetIncludeDerived() && hasActionThroughSet(r, snapshot, g, set)
 	return hasSet && (request.GetAction() == "" || snapshot.HasAction(g.ID, request.Action))
 }
 

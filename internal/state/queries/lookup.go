@@ -59,6 +59,7 @@ func listSubjects(
 		return nil, r.finishQuery(0, refusal)
 	}
 	listings := keyspace.NewListings(keyspace.ListingByResource, patterns)
+	p.everyone.listings = listings
 	for id := range p.records.WalkIDs(p.getGrantBefore(), listings...) {
 		if !p.addGrantSubjects(id, query, request.SubjectPrefix) {
 			break
@@ -69,7 +70,7 @@ func listSubjects(
 		return nil, err
 	}
 	return &pb.ListSubjectsResponse{
-		Subjects: p.results, At: request.At, NextPageToken: nextToken, Index: r.GetChangedIndex(), ContextMissing: p.first.LacksContext(),
+		Subjects: p.results, At: request.At, NextPageToken: nextToken, Index: r.GetChangedIndex(), ContextMissing: p.lacksContext(),
 	}, nil
 }
 
@@ -110,25 +111,17 @@ func (p *lookupPage) addGrantSubjects(id model.ID, query model.Query, subjectPre
 		return true
 	}
 	grantee, _, _ := p.first.FindValidGrant(id, query.Action)
-	if grantee == model.GetGroupKey(model.EveryoneGroup) {
+	if grantee == everyoneKey {
 		if !visit(nil, "") {
 			return false
 		}
-		p.addEveryone(id, query.Action)
+		p.addEveryone(id, query)
 		return true
 	}
 	if group, isGroup := model.ParseGroupKey(grantee); isGroup {
 		return visit(start, "") && p.first.WalkMembers(group, start, visit)
 	}
 	return visit(nil, grantee)
-}
-
-// addEveryone lists a grant to model.EveryoneGroup under that name, because the cluster does not know all subjects.
-func (p *lookupPage) addEveryone(id model.ID, action string) {
-	if _, _, isValid := p.current.FindValidGrant(id, action); isValid {
-		record, _ := p.current.FindRecord(id)
-		p.addResult(model.EveryoneGroup, action, index.Access{Decision: model.Decision{GrantID: id, ExpiresAt: record.ExpiresAt}})
-	}
 }
 
 // ListResources returns one page of the patterns on which a check would allow. Listing another subject's requires the auditor role.
@@ -184,7 +177,7 @@ func listResources(
 		return nil, err
 	}
 	return &pb.ListResourcesResponse{
-		Resources: p.results, At: request.At, NextPageToken: nextToken, Index: r.GetChangedIndex(), ContextMissing: p.first.LacksContext(),
+		Resources: p.results, At: request.At, NextPageToken: nextToken, Index: r.GetChangedIndex(), ContextMissing: p.lacksContext(),
 	}, nil
 }
 

@@ -51,6 +51,8 @@ type lookupPage struct {
 	// allGrants is nil unless the request has all_grants.
 	allGrants    *allGrantsLookup
 	checkContext model.Context
+	// everyone is unused in a lookup of resources.
+	everyone everyoneGrants
 	// scope is the path or the pattern that the request asks about.
 	scope model.Pattern
 	// denyRules are those of current. They filter the results, and have no part in the choice of a path.
@@ -244,6 +246,9 @@ func convertPath(path []index.Link) (links []*pb.PathLink) {
 	return links
 }
 
+// lacksContext reports whether a condition lacked a key of the context, in the choice of a result or in the result itself.
+func (p *lookupPage) lacksContext() bool { return p.first.LacksContext() || p.current.LacksContext() }
+
 func (p *lookupPage) closeSnapshots() {
 	p.first.Close()
 	if p.current != p.first {
@@ -254,6 +259,9 @@ func (p *lookupPage) closeSnapshots() {
 // finishPage returns the token of the next page, if there is one.
 func (p *lookupPage) finishPage(r *Reader) (nextToken string, err error) {
 	if p.loader == nil && p.first.IsOutdated() {
+		if p.current == p.first { // The request has no token.
+			return "", r.finishQuery(0, apierror.New(apierror.Lagging, "an action set or a condition has changed during the lookup; retry it"))
+		}
 		return "", r.finishQuery(0, apierror.NewForField(apierror.FailedPrecondition, pageTokenField,
 			"an action set has changed since the first page, or a condition has; start again without a token"))
 	}

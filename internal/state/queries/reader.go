@@ -25,6 +25,8 @@ type Reader struct {
 	visibility        visibilityRules
 	// startedThrough is the argument of index.Snapshot.AssumeStarted for lookups.
 	startedThrough model.Time
+	// hasUnreleasedJump is set if the floor is more than maxReleaseLag ahead of that of the last released entry.
+	hasUnreleasedJump bool
 }
 
 // NewReader returns a Reader that owns snapshot. archive has the audit records that have left the state.
@@ -80,6 +82,11 @@ func (r *Reader) observeGrant(g entity.Grant) uint64 {
 	revokedIndex := r.view.Grants.GetRevokedIndex(g.ID)
 	r.changedIndex = max(r.changedIndex, g.ID.GetIndex(), g.RenewedIndex, revokedIndex)
 	return revokedIndex
+}
+
+// SetReleasedFloor takes a lower bound of the floor of the last released entry. The default is the floor of the snapshot.
+func (r *Reader) SetReleasedFloor(floor model.Time) {
+	r.hasUnreleasedJump = floor.Add(maxReleaseLag) < r.summary.Floor
 }
 
 // SetYield makes the queries of r call yield after each slice of their work. yield may block. If it returns an error, so does the query.

@@ -1,0 +1,8 @@
+# An explanation answered `EXPIRED` beside an uncertain candidate
+
+- **Found by:** a model that checked a recorded history.
+- **Symptom:** while writes stalled, the only candidate was `VALIDITY_UNCERTAIN`.
+- **Cause:** the decision was final because no renewal could make it allow, but the candidate's expiry was not.
+- **Fix:** the explanation waits for the floor if such a candidate would outrank its decision.
+- **Test:** `TestFinalExplanationOfAnExpiryHasNoUncertainCandidate`.
+- **Cost:** that explanation waits while writes stall. The check does not.
