@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -18,6 +19,9 @@ import (
 
 // Explain lists the grant that Check names and, for user:renewed, a second one that lasts a day.
 func (r *fakeReplica) Explain(ctx context.Context, check *pb.CheckRequest) (*pb.ExplainResponse, error) {
+	if r.failsExplain.Load() {
+		return nil, client.AsError(errors.New("the fake replica fails Explain"))
+	}
 	if r.onExplain != nil {
 		if err := r.onExplain(); err != nil {
 			return nil, err
@@ -27,6 +31,11 @@ func (r *fakeReplica) Explain(ctx context.Context, check *pb.CheckRequest) (*pb.
 	response := &pb.ExplainResponse{Decision: decision, Candidates: []*pb.ExplainedGrant{
 		{Reason: decision.GetReason(), ExpiresAt: decision.GetExpiresAt(), Chain: []*pb.Grant{{GrantId: decision.GetGrantId()}}},
 	}}
+	if access := r.access; access != nil {
+		if _, oldest, last := access.evaluateGrants(); last > oldest {
+			response.ContinuesUntil = timestamppb.New(time.Unix(0, last))
+		}
+	}
 	if check.GetSubject() == "user:renewed" {
 		response.Candidates = append(response.Candidates, &pb.ExplainedGrant{
 			Reason: pb.Reason_ALLOWED, ExpiresAt: timestamppb.New(time.Now().Add(24 * time.Hour)), Chain: []*pb.Grant{{GrantId: "renewal"}},

@@ -7,6 +7,8 @@ const (
 	maxUpperBoundLag = 50 * time.Millisecond
 	// widenedLifetime is how long narrower intervals, as from another replica, do not replace a widened one.
 	widenedLifetime = time.Second
+	// maxClockOffset bounds the durations that are added to a value of readClock, so that no sum overflows.
+	maxClockOffset = 100 * 365 * 24 * time.Hour
 )
 
 // clockObservation states that the cluster's time was at most latest when readClock was sentAt. The zero value is none.
@@ -17,8 +19,7 @@ type clockObservation struct {
 
 // convertTime returns a lower bound on readClock at clusterTime, if that clock's rate is wrong by at most 1,000 ppm.
 func (o clockObservation) convertTime(clusterTime time.Time) time.Duration {
-	const maxOffset = 100 * 365 * 24 * time.Hour // Sub saturates, so the sum could overflow.
-	offset := min(max(clusterTime.Sub(o.latest), -maxOffset), maxOffset)
+	offset := min(max(clusterTime.Sub(o.latest), -maxClockOffset), maxClockOffset)
 	return o.sentAt + offset - offset.Abs()/1000
 }
 

@@ -116,6 +116,8 @@ func (c Config) resolveSettings() (Config, error) {
 	if c.SessionExpiryMargin < 0 {
 		return c, newInvalidError("SessionExpiryMargin", "%v must not be negative", c.SessionExpiryMargin)
 	}
+	// Sums with longer durations could overflow.
+	c.SessionGracePeriod, c.SessionExpiryMargin = min(c.SessionGracePeriod, maxClockOffset), min(c.SessionExpiryMargin, maxClockOffset)
 	c.CheckTimeout = cmp.Or(c.CheckTimeout, DefaultCheckTimeout)
 	c.CallTimeout = cmp.Or(c.CallTimeout, DefaultCallTimeout)
 	c.HedgeDelay = cmp.Or(c.HedgeDelay, DefaultHedgeDelay)

@@ -111,7 +111,7 @@ func (f *failover) isMove(current, target *replica, now time.Duration) bool {
 	case target.getStall(now) > 0 || time.Duration(target.lastHeartbeatDelay.Load()) > maxMoveBacklog:
 		return false
 	case stall == 0:
-		return f.hedging.isCheck && current.hasStoppedDeciding(now) && isDeciding
+		return f.hedging.isCheck && (current.hasStoppedDeciding(now) || current.isRefusing()) && isDeciding
 	case stall >= failedStallDuration:
 		return len(f.tried) == 1 || !target.isDialed() || isDeciding && haveAllStalledFor(failedStallDuration)
 	default:

@@ -95,6 +95,19 @@ func TestChecksLeaveASiteThatDecidesNothingWithoutABudget(t *testing.T) {
 	}
 }
 
+// The check process of a replica whose main process hangs holds each check, and refuses the heartbeats.
+func TestSingleChecksLeaveARefusingReplicaWithoutABudget(t *testing.T) {
+	template, local, remote := newTestFailover(leaseCheckHedging, false)
+	local.refusal.Store(newError(ReasonLagging, "the main process does not answer"))
+	for index := range 10 * minExtraAttemptCount {
+		f := *template
+		f.addAttempt(local)
+		if f.selectHedge(local, time.Second, DefaultHedgeDelay) != remote {
+			t.Fatalf("check %d was not hedged to the other replica", index)
+		}
+	}
+}
+
 func TestRepeatedRequestBacksOffBetweenPasses(t *testing.T) {
 	f, local, remote := newTestFailover(callHedging, true)
 	now := time.Second

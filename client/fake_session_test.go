@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -18,6 +19,8 @@ type fakeAccess struct {
 	clockOffset atomic.Int64
 	// coveredStep is added to the upper bound of a confirmation, as after a step ahead of the witnesses.
 	coveredStep atomic.Int64
+	// isUncertain makes checks answer as they do while one grant takes over from another.
+	isUncertain atomic.Bool
 }
 
 func (a *fakeAccess) setExpiries(expiries ...time.Time) { a.expiries.Store(&expiries) }
@@ -45,8 +48,10 @@ type fakeSessionService struct {
 	// access is nil at a replica of version 0.4.0.
 	access atomic.Pointer[fakeAccess]
 	// registrationRefusal refuses each registration, and responseDelay follows each evaluation.
-	registrationRefusal                          atomic.Pointer[apierror.Error]
-	responseDelay                                atomic.Int64
+	registrationRefusal atomic.Pointer[apierror.Error]
+	responseDelay       atomic.Int64
+	// evaluationDuration is the time that each registration takes. Their updates are then sent in slices.
+	evaluationDuration                           atomic.Int64
 	streamCount, registrationCount, sessionCount atomic.Int64
 	// ignoresRegistrations makes a stream fall silent at its first registration.
 	ignoresRegistrations bool
@@ -56,9 +61,13 @@ type fakeSessionService struct {
 func (c *fakeCluster) addSessionReplica(name string, access *fakeAccess, roundTrip time.Duration) *fakeReplica {
 	r := c.addReplica(name)
 	c.network.setRoundTrip(r.address, roundTrip)
+	r.access = access
 	r.sessions.access.Store(access)
 	r.editResult = func(result *pb.CheckStreamResult) {
 		result.Reason, result.ExpiresAtUnixNanos, _ = access.evaluateGrants()
+		if access.isUncertain.Load() {
+			result.Reason = pb.Reason_VALIDITY_UNCERTAIN
+		}
 	}
 	return r
 }
@@ -83,6 +92,22 @@ func (s *fakeSessionService) SessionStream(stream pb.SessionService_SessionStrea
 		}
 		response := s.answerRequest(request, access, ids)
 		time.Sleep(time.Duration(s.responseDelay.Load()))
+		if duration := time.Duration(s.evaluationDuration.Load()); duration > 0 {
+			registered := map[uint64]bool{}
+			for _, registration := range request.GetRegistrations() {
+				registered[registration.GetId()] = true
+			}
+			updates := slices.DeleteFunc(response.Updates, func(update *pb.SessionUpdate) bool {
+				return update.GetReason() == pb.Reason_ALLOWED && !registered[update.GetId()]
+			})
+			for slice := range slices.Chunk(updates, 16) {
+				time.Sleep(time.Duration(len(slice)) * duration)
+				if err := stream.Send(&pb.SessionStreamResponse{Updates: slice}); err != nil {
+					return err
+				}
+			}
+			response.Updates = nil
+		}
 		if err := stream.Send(response); err != nil {
 			return err
 		}

@@ -128,6 +128,8 @@ type fakeReplica struct {
 	onExplain  func() error
 	nodes      atomic.Pointer[[]*pb.NodeStatus]
 	sessions   fakeSessionService
+	// access is nil unless the checks follow its grants.
+	access *fakeAccess
 
 	trustRecord  atomic.Pointer[pb.TrustRecord]
 	auditSegment atomic.Pointer[pb.ReadAuditSegmentResponse]
@@ -135,8 +137,8 @@ type fakeReplica struct {
 	isWatchIdle bool
 
 	// resultDelay postpones the results of checks and no heartbeat, as a quorum round does.
-	resultDelay atomic.Int64
-	isSaturated atomic.Bool
+	resultDelay               atomic.Int64
+	isSaturated, failsExplain atomic.Bool
 	// isPaused stops all answers, as SIGSTOP would. dropsChecks still answers heartbeats.
 	isPaused, dropsChecks                                 atomic.Bool
 	refusal                                               atomic.Pointer[apierror.Error]

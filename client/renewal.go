@@ -111,7 +111,7 @@ func (r *replica) renewConnection() {
 	}
 }
 
-// runCurrentStream runs the replica's stream until it ends, or the token or the certificate changes.
+// runCurrentStream runs the replica's stream until it ends, the token or the certificate changes, or findNewRoute succeeds.
 //
 // A stream presents its credential once, and would be refused when that expires. A new
 // credential therefore opens a successor. The old stream gets no more checks, and stays
@@ -135,6 +135,11 @@ func (r *replica) runCurrentStream() (hasSuccessor bool) {
 			return false
 		case <-r.connection.Load().certificateLifetime.Done():
 			r.renewConnection()
+		case <-r.stalls:
+			if !r.isOnlyRoute() || !stream.findNewRoute() {
+				continue
+			}
+			_ = r.replaceConnection() // It succeeded with the same arguments in dial.
 		case <-tokenTicks:
 			if latest, err := getToken(stream.ctx); err != nil || latest == token {
 				continue

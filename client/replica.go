@@ -56,12 +56,14 @@ type replica struct {
 	// feedRank is random, and the lowest is preferred for a feed. feedCount counts the feeds that have been dialed.
 	feedRank  uint64
 	feedCount atomic.Int64
+	// stalls has an element after the watchdog has found the stream stalled.
+	stalls chan struct{}
 
 	writeGroups *coalesce.Queue[groupedWrite]
 }
 
 func newReplica(client *Client, address string) *replica {
-	r := &replica{client: client, address: address, feedRank: rand.Uint64()}
+	r := &replica{client: client, address: address, feedRank: rand.Uint64(), stalls: make(chan struct{}, 1)}
 	r.lifetime, r.cancel = context.WithCancel(client.lifetime)
 	r.writeGroups = coalesce.NewQueue(writeGroupInterval, r.sendWriteGroups)
 	return r

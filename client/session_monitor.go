@@ -14,6 +14,11 @@ type sessionMonitor struct {
 	client *Client
 	// changes has an element after the table has got a change to send.
 	changes chan struct{}
+	// explanationSlots has an element for each call of Explain in progress.
+	explanationSlots chan struct{}
+
+	resultMutex sync.Mutex
+	results     []pollResult
 
 	mutex sync.Mutex
 	table sessionTable
@@ -27,6 +32,7 @@ type sessionMonitor struct {
 func newSessionMonitor(c *Client) *sessionMonitor {
 	m := &sessionMonitor{
 		client: c, changes: make(chan struct{}, 1), table: newSessionTable(c.config.SessionGracePeriod, c.config.SessionExpiryMargin),
+		explanationSlots: make(chan struct{}, maxExplainedCount),
 	}
 	context.AfterFunc(c.lifetime, m.advanceTime)
 	return m
@@ -65,10 +71,60 @@ func (m *sessionMonitor) updateTable(update func(now time.Duration)) {
 	for _, s := range effects.evaluated {
 		sendSignal(s.evaluations)
 	}
-	for _, s := range effects.polled {
-		m.client.CheckAsync(s.query, func(decision Decision, err error) {
-			go m.updateTable(func(answeredAt time.Duration) { m.table.applyPoll(s, decision, AsError(err), now, answeredAt) })
-		})
+	if len(effects.polled) > 0 {
+		go m.checkSessions(effects.polled, now)
+	}
+	for _, s := range effects.explained {
+		go m.explainSession(s)
+	}
+}
+
+func (m *sessionMonitor) checkSessions(sessions []*session, sentAt time.Duration) {
+	queries := make([]Query, len(sessions))
+	for index, s := range sessions {
+		queries[index] = s.query
+		queries[index].Quorum = false
+	}
+	m.client.CheckAllAsync(queries, func(index int, decision Decision, err error) {
+		m.queueResult(pollResult{session: sessions[index], sentAt: sentAt, decision: decision, failure: AsError(err)})
+	})
+}
+
+// explainSession finds the end of the whole access of s, whereas a check names one grant.
+func (m *sessionMonitor) explainSession(s *session) {
+	m.explanationSlots <- struct{}{}
+	defer func() { <-m.explanationSlots }()
+	ctx, cancel := context.WithTimeout(s.ctx, m.client.config.CheckTimeout)
+	defer cancel()
+	result, query := pollResult{session: s, sentAt: readClock(), isExplanation: true}, s.query
+	query.Quorum = false
+	response, err := m.client.Explain(ctx, query)
+	result.failure = AsError(err)
+	result.decision, result.isExpiryFinal = findLatestAllow(response)
+	if end := response.GetContinuesUntil(); end != nil {
+		result.decision.ExpiresAt = end.AsTime()
+	}
+	result.isExpiryFinal = result.isExpiryFinal || result.decision.ExpiresAt.After(response.GetDecision().GetExpiresAt().AsTime())
+	m.queueResult(result)
+}
+
+// queueResult does not block. The results that arrive before the table is free share one update of it.
+func (m *sessionMonitor) queueResult(result pollResult) {
+	m.resultMutex.Lock()
+	defer m.resultMutex.Unlock()
+	if m.results = append(m.results, result); len(m.results) == 1 {
+		go m.updateTable(m.applyResults)
+	}
+}
+
+func (m *sessionMonitor) applyResults(time.Duration) {
+	m.resultMutex.Lock()
+	results := m.results
+	m.results = nil
+	m.resultMutex.Unlock()
+	now := readClock()
+	for index := range results {
+		m.table.applyPoll(&results[index], now)
 	}
 }
 

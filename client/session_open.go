@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -26,6 +27,8 @@ type streamResult struct {
 	err    *Error
 	// isRefused is true if there is no stream, and isStreamRefusal holds for the error of any replica.
 	isRefused bool
+	// refusal is that error as the replica sent it. Only openSessionStream sets it.
+	refusal *Error
 }
 
 func (r streamResult) closeStream() {
@@ -52,7 +55,8 @@ func (c *Client) openSessionStream(ctx context.Context, avoided *replica) stream
 	// A session has a second to fail over, which leaves no time for a handshake.
 	c.router.requireStandbys()
 	c.router.requireCallConnections()
-	var isRefused, hasAvoided atomic.Bool
+	var hasAvoided atomic.Bool
+	var refusal atomic.Pointer[Error]
 	var refusers sync.Map
 	ctx, cancel := context.WithCancel(ctx)
 	stream, err := openStream[pb.SessionStreamResponse](ctx, c, streamOpening{
@@ -61,6 +65,7 @@ func (c *Client) openSessionStream(ctx context.Context, avoided *replica) stream
 			if target == avoided && !hasAvoided.Swap(true) {
 				return nil, errStreamUnconfirmed
 			}
+			target.stream.Load().probeReplica() // An idle client would notice a silent replica only at its next heartbeat.
 			stream, err := pb.NewSessionServiceClient(connection).SessionStream(ctx)
 			if err == nil {
 				_ = stream.Send(&pb.SessionStreamRequest{}) // Receiving returns the error of a failed stream.
@@ -69,7 +74,7 @@ func (c *Client) openSessionStream(ctx context.Context, avoided *replica) stream
 		},
 		convertError: func(target *replica, err *Error) *Error {
 			if isStreamRefusal(err) {
-				isRefused.Store(true)
+				refusal.Store(err)
 				// A second refusal means that all replicas have been asked, so the sessions must start to poll.
 				if _, isSecond := refusers.Swap(target, nil); isSecond {
 					cancel()
@@ -83,7 +88,7 @@ func (c *Client) openSessionStream(ctx context.Context, avoided *replica) stream
 	})
 	if err != nil {
 		cancel()
-		return streamResult{err: err, isRefused: isRefused.Load()}
+		return streamResult{err: err, isRefused: refusal.Load() != nil, refusal: refusal.Load()}
 	}
 	stream.cancel = cancel
 	return streamResult{stream: stream}
@@ -110,7 +115,7 @@ func (c *Client) ForwardSessionStream(
 	defer cancel(nil)
 	opened := c.openSessionStream(ctx, nil)
 	if opened.err != nil {
-		return opened.err
+		return cmp.Or(opened.refusal, opened.err) // Only a refusal tells the caller to use checks instead.
 	}
 	go func() {
 		request, err := receive()

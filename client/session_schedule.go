@@ -27,17 +27,6 @@ func (t *sessionTable) getLeaseEnd(s *session) time.Duration {
 	return t.getConfirmedTime(s) + t.gracePeriod
 }
 
-func (t *sessionTable) getPollTime(s *session) time.Duration {
-	switch {
-	case s.isPolling || s.isFollowed || !s.isRefused && !t.isStreamRefused:
-		return maxClockTime
-	case s.isStarting:
-		return s.nextPollAt
-	default:
-		return max(s.nextPollAt, min(s.confirmedAt+pollInterval, t.getDeadline(s)-minPollInterval))
-	}
-}
-
 func (t *sessionTable) getWakeTime(s *session) time.Duration {
 	return min(t.getDeadline(s), t.getLeaseEnd(s), t.getPollTime(s))
 }

@@ -11,8 +11,8 @@ import (
 const (
 	// confirmationInterval is how often a session stream without changes asks for a confirmation.
 	confirmationInterval = 200 * time.Millisecond
-	// The client looks for another replica if a confirmation takes longer than the round trip, confirmationTimeout
-	// and sessionEvaluationDuration for each session. A revoke then still ends a session within a second.
+	// The sessions poll if a confirmation takes longer than the round trip and confirmationTimeout. The client looks for
+	// another replica if no update has arrived either for that long, and for sessionEvaluationDuration for each session.
 	confirmationTimeout       = 300 * time.Millisecond
 	sessionEvaluationDuration = 10 * time.Microsecond
 	// Each stream that a late confirmation ends before stableStreamDuration doubles the next one's extra timeout, up to maxExtraTimeout.
@@ -139,9 +139,10 @@ func (f *streamFollower) receiveResponses(ctx context.Context, responses chan<- 
 
 // sendNextRequest sends a request if isDue or if the table has changes. It returns false if the monitor is idle.
 func (f *streamFollower) sendNextRequest(isDue bool) (isNeeded bool) {
-	m := f.monitor
+	m, roundTrip := f.monitor, time.Duration(f.stream.replica.roundTrip.Load()+f.stream.replica.extraDelay.Load())
 	m.mutex.Lock()
 	now := readClock()
+	m.table.maxConfirmationAge = confirmationInterval + confirmationTimeout + roundTrip
 	isNeeded, sessionCount := !m.isIdle(now), len(m.table.sessions)
 	var request *pb.SessionStreamRequest
 	if isNeeded && (isDue || m.table.hasUnsentChanges()) {
@@ -149,7 +150,6 @@ func (f *streamFollower) sendNextRequest(isDue bool) (isNeeded bool) {
 	}
 	m.mutex.Unlock()
 	if f.isAwaitingConfirmation = request != nil; request != nil {
-		roundTrip := time.Duration(f.stream.replica.roundTrip.Load() + f.stream.replica.extraDelay.Load())
 		f.baseTimeout = roundTrip + confirmationTimeout + time.Duration(sessionCount)*sessionEvaluationDuration
 		f.timer.Reset(f.baseTimeout + f.extraTimeout)
 		f.requests <- request
@@ -170,6 +170,8 @@ func (f *streamFollower) handleResponse(response *pb.SessionStreamResponse) {
 			f.extraTimeout /= 2
 		}
 		f.timer.Reset(confirmationInterval - elapsed)
+	} else if f.isAwaitingConfirmation && f.replacements == nil {
+		f.timer.Reset(f.baseTimeout + f.extraTimeout) // A move would discard the evaluations that the replica is working through.
 	}
 }
 

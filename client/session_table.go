@@ -11,14 +11,6 @@ import (
 	"polaris.example/grantd/internal/model/apierror"
 )
 
-const (
-	// A session that no replica accepts is checked every pollInterval. Near its expiry and after an error, that is minPollInterval.
-	pollInterval    = 600 * time.Millisecond
-	minPollInterval = 250 * time.Millisecond
-	// registrationRetryDelay is the wait before a refused session is registered again on the same stream.
-	registrationRetryDelay = 5 * time.Second
-)
-
 var errUnconfirmed = newError(ReasonUnreachable, "no replica has answered")
 
 // sessionState is what a sessionTable knows about one session. Its durations are values of readClock.
@@ -33,12 +25,16 @@ type sessionState struct {
 	isStarting bool
 	// isFollowed is true once the present stream has evaluated the session. That stream's confirmations then cover it.
 	isFollowed bool
-	// confirmedAt is when a check or an earlier stream last confirmed the session, and updatedAt when its last update arrived.
+	// confirmedAt is when a check or an earlier stream last confirmed the session, and updatedAt when its expiry was last set.
 	confirmedAt, updatedAt time.Duration
 
 	// isRefused is true from refusedAt, when the present stream refused the registration, until it accepts one.
-	isRefused, isPolling  bool
-	refusedAt, nextPollAt time.Duration
+	isRefused bool
+	refusedAt time.Duration
+	// isPolling is true during a check, and isExplaining during a call of Explain.
+	isPolling, isExplaining bool
+	// polledAt is when the last check that allowed was sent.
+	polledAt, nextPollAt time.Duration
 	// pollError is that of the last check.
 	pollError *Error
 
@@ -51,8 +47,9 @@ type sessionState struct {
 
 // sessionEffects is what the owner of a sessionTable must do.
 type sessionEffects struct {
-	// ended have left the table with a cause. polled need a check. evaluated are starting, and have had an answer.
-	ended, polled, evaluated []*session
+	// ended have left the table with a cause. polled need a check, and explained a call of Explain.
+	// evaluated are starting, and have had an answer.
+	ended, polled, explained, evaluated []*session
 }
 
 // sessionTable is the state machine of a client's sessions. It does no I/O and reads no clock: each method takes the time.
@@ -74,11 +71,15 @@ type sessionTable struct {
 	// streamError is why there is no stream. While isStreamRefused, all sessions poll.
 	streamError     *Error
 	isStreamRefused bool
+	// isStreamLate is true while confirmedAt is older than maxConfirmationAge. All sessions then poll too.
+	isStreamLate       bool
+	maxConfirmationAge time.Duration
 }
 
 func newSessionTable(gracePeriod, expiryMargin time.Duration) sessionTable {
 	return sessionTable{
 		gracePeriod: gracePeriod, expiryMargin: expiryMargin, sessions: map[uint64]*session{}, unregistered: map[uint64]*session{},
+		maxConfirmationAge: pollInterval,
 	}
 }
 
@@ -219,34 +220,12 @@ func isSuspension(failure *Error, query Query) bool {
 	return failure.Metadata[apierror.MetadataSuspendedSubject] == query.Subject
 }
 
-// applyPoll takes the result of a check that effects.polled has asked for.
-func (t *sessionTable) applyPoll(s *session, decision Decision, failure *Error, sentAt, now time.Duration) {
-	if t.sessions[s.id] != s {
-		return
-	}
-	switch s.isPolling = false; {
-	case failure != nil && isSuspension(failure, s.query):
-		t.denySession(s, Revoked, now)
-	case failure == nil && !decision.Allowed:
-		t.denySession(s, decision.Reason, now)
-	case s.isFollowed || s.updatedAt > sentAt:
-		t.scheduleSession(s) // An update has overtaken the check.
-	case failure != nil:
-		s.pollError = failure
-		t.scheduleSession(s)
-	default:
-		// The check cannot show that a longer grant still exists, so its expiry replaces a later one.
-		s.confirmedAt, s.pollError = sentAt, nil
-		t.setExpiry(s, decision.ExpiresAt, false)
-		t.observeInterval(decision.Earliest, decision.Latest, sentAt, now)
-		if t.finishEvaluation(s); s.isRefused && now-s.refusedAt >= registrationRetryDelay {
-			s.isRefused, t.unregistered[s.id] = false, s
-		}
-	}
-}
-
 // advanceTime ends or polls each session that is due.
 func (t *sessionTable) advanceTime(now time.Duration) {
+	wasLate := t.isStreamLate
+	if t.isStreamLate = now-t.confirmedAt >= t.maxConfirmationAge; t.isStreamLate && !wasLate {
+		t.scheduleAllSessions()
+	}
 	for len(t.byWake) > 0 && t.byWake[0].wakeAt <= now {
 		switch s := t.byWake[0]; {
 		case now >= t.getDeadline(s) && s.isExpiryFinal:
@@ -257,8 +236,7 @@ func (t *sessionTable) advanceTime(now time.Duration) {
 			description := fmt.Sprintf("access is unconfirmed after the grace period of %s", t.gracePeriod)
 			t.failSession(s, description, cmp.Or(s.pollError, t.streamError, errUnconfirmed), now)
 		case now >= t.getPollTime(s):
-			s.isPolling, s.nextPollAt, t.effects.polled = true, now+minPollInterval, append(t.effects.polled, s)
-			t.scheduleSession(s)
+			t.startPoll(s, now)
 		default:
 			t.scheduleSession(s)
 		}

@@ -105,16 +105,16 @@ func (f *sessionFixture) requireEnd(session context.Context, expectedReason stri
 	testutil.RequireEqual(f, "the cause matches ErrDenied", errors.Is(cause, client.ErrDenied), isDenial)
 }
 
-func (f *sessionFixture) requireExpiry(session context.Context, expectedReason string, expiry time.Duration) {
+func (f *sessionFixture) requireExpiry(session context.Context, expiry time.Duration) {
 	f.Helper()
-	f.requireEnd(session, expectedReason, expiry-expiryMargin-100*time.Millisecond, expiry-expiryMargin)
+	f.requireEnd(session, "EXPIRED", expiry-expiryMargin-100*time.Millisecond, expiry-expiryMargin)
 }
 
 func TestSessionEndsAtTheMarginBeforeItsLastExpiry(t *testing.T) {
 	runSessionTest(t, func(f *sessionFixture) {
 		f.setGrants(10*time.Second, 20*time.Second)
 		session := f.startSession()
-		f.requireExpiry(session, "EXPIRED", 20*time.Second)
+		f.requireExpiry(session, 20*time.Second)
 		remaining, err := time.ParseDuration(client.AsError(context.Cause(session)).Metadata[client.MetadataExpiresIn])
 		testutil.RequireNoError(f, err)
 		testutil.RequireEqual(f, "remaining time", remaining.Round(10*time.Millisecond), expiryMargin)
@@ -127,7 +127,7 @@ func TestSessionFallsBackToTheLongestRemainingGrant(t *testing.T) {
 		session := f.startSession()
 		f.sleepUntil(9 * time.Second)
 		f.setGrants(10*time.Second, 11*time.Second)
-		f.requireExpiry(session, "EXPIRED", 11*time.Second)
+		f.requireExpiry(session, 11*time.Second)
 	})
 }
 
@@ -136,7 +136,7 @@ func TestSessionExpiresAndContinuesByItsKnownGrantsWhileCutOff(t *testing.T) {
 		f.setGrants(2*time.Second, 4*time.Second)
 		session := f.startSession()
 		f.setPaused(true)
-		f.requireExpiry(session, "EXPIRED", 4*time.Second)
+		f.requireExpiry(session, 4*time.Second)
 	})
 }
 
@@ -233,7 +233,7 @@ func TestSessionEndsEarlierAfterTheClientsClockHasStoodStill(t *testing.T) {
 		session := f.startSession()
 		f.sleepUntil(time.Second)
 		f.clockOffset.Store(int64(time.Hour - 3*time.Second))
-		f.requireExpiry(session, "EXPIRED", 3*time.Second)
+		f.requireExpiry(session, 3*time.Second)
 	})
 }
 
@@ -248,7 +248,7 @@ func TestSessionEndsByTheUpperBoundOfACoveredStep(t *testing.T) {
 			if f.sleepUntil(4 * time.Second); isUndone {
 				f.coveredStep.Store(0)
 			}
-			f.requireExpiry(session, "EXPIRED", expectedExpiry)
+			f.requireExpiry(session, expectedExpiry)
 		})
 	}
 }
@@ -349,7 +349,11 @@ func TestSessionPollsWhileNoReplicaAcceptsIt(t *testing.T) {
 			f.requireEnd(session, "REVOKED", 30*time.Second, 31*time.Second)
 		})
 		runTest("expiry", func(f *sessionFixture, session context.Context) {
-			f.requireExpiry(session, client.ReasonDecisionPending, 40*time.Second)
+			f.requireExpiry(session, 40*time.Second)
+		})
+		runTest("takeover", func(f *sessionFixture, session context.Context) {
+			f.setGrants(40*time.Second, 50*time.Second)
+			f.requireExpiry(session, 50*time.Second)
 		})
 		runTest("end of the refusal", func(f *sessionFixture, session context.Context) {
 			setRefused(f, f.a1, false)
@@ -399,7 +403,7 @@ func TestOnlyRunningSessionsAreRegistered(t *testing.T) {
 func TestSessionsBackOffFromReplicasThatFallSilent(t *testing.T) {
 	runSessionTest(t, func(f *sessionFixture) {
 		f.a1.sessions.ignoresRegistrations, f.b1.sessions.ignoresRegistrations = true, true
-		f.requireEnd(f.startSession(), client.ReasonUnreachable, gracePeriod, gracePeriod)
+		f.requireOpenUntil(f.startSession(), gracePeriod)
 		if count := f.a1.sessions.registrationCount.Load() + f.b1.sessions.registrationCount.Load(); count > 7 {
 			f.Fatalf("the session was registered %d times, expected at most 7", count)
 		}

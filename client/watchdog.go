@@ -205,6 +205,9 @@ func (s *checkStream) inspectMessages() (hedges []hedge) {
 	now := readClock()
 	s.discardMessages(now)
 	stallStart, isNewStall := s.updateStall(now)
+	if stallStart != 0 && s.isCurrent() {
+		sendSignal(s.replica.stalls)
+	}
 
 	overdueDelay := s.getOverdueDelay()
 	needsHeartbeat := now >= s.getNextHeartbeatTime()

@@ -66,6 +66,29 @@ func (a *activatedAgent) newCommand(t *testing.T, flags ...string) *exec.Cmd {
 	return command
 }
 
+func TestAgentEndsItsSessionStreamsBeforeTheDrain(t *testing.T) {
+	activated := newActivatedAgent(t, "service:drained")
+	connection, err := grpc.NewClient("unix://"+activated.grpcSocket, grpc.WithTransportCredentials(insecure.NewCredentials()))
+	harness.RequireNoError(t, err)
+	defer connection.Close()
+	process := activated.newCommand(t)
+	harness.RequireNoError(t, process.Start())
+	var stream pb.SessionService_SessionStreamClient
+	harness.WaitUntil(t, func() (err error) {
+		if stream, err = pb.NewSessionServiceClient(connection).SessionStream(t.Context()); err == nil {
+			_ = stream.Send(&pb.SessionStreamRequest{}) // Recv returns the error of a failed stream.
+			_, err = stream.Recv()
+		}
+		return err
+	})
+	harness.RequireNoError(t, process.Process.Signal(syscall.SIGTERM))
+	_, err = stream.Recv()
+	harness.RequireNoError(t, process.Wait())
+	if reason := apierror.From(err).Reason; reason != apierror.ShuttingDown {
+		t.Fatalf("the stream ended with %v, expected %s", err, apierror.ShuttingDown)
+	}
+}
+
 func TestAgentRestartFailsNoCaller(t *testing.T) {
 	const restartCount, callsPerProcess = 3, 20
 	activated, check := newActivatedAgent(t, "service:restarted"), harness.NewCheckRequest(t)

@@ -66,7 +66,7 @@ func NewServer(options Options) (*server.Server, error) {
 		return nil, err
 	}
 	b.admission = apiServer.API.Admission
-	// The next agent starts only after this one has exited, so no watch may use up the drain's timeout.
+	// The next agent starts only after this one has exited, so no watch or session stream may use up the drain's timeout.
 	apiServer.BeforeDrain = func() {
 		endWatches()
 		apiServer.HTTP.EndKeepAlive()

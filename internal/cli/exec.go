@@ -132,7 +132,9 @@ func (f *execFlags) startSession(ctx context.Context, query client.Query) (conte
 	// Unlike a single call, a session needs the standby connections: it has a second to fail over.
 	s, err := f.connection.openConfiguredSession(printer{}, client.Config{
 		DisableDiscovery:   f.connection.node != "",
-		SessionGracePeriod: time.Duration(f.gracePeriod), SessionExpiryMargin: client.DefaultSessionExpiryMargin + time.Duration(f.killDelay),
+		SessionGracePeriod: time.Duration(f.gracePeriod),
+		// The sum overflows for the longest delays.
+		SessionExpiryMargin: max(client.DefaultSessionExpiryMargin+time.Duration(f.killDelay), time.Duration(f.killDelay)),
 	})
 	if err != nil {
 		return nil, nil, err

@@ -46,8 +46,35 @@ var sessionMutants = []mutant{
 			{"../client/session_table.go", "s.isFollowed, s.isRefused, t.unregistered[id] = false, false, s", "_ = id"},
 		},
 		testPackage:     "../client",
-		scenario:        "TestRevokeEndsASessionWithinASecondWhileItsReplicaIsSilent",
+		scenario:        "TestSessionStopsPollingAtTheNextReplica",
+		expectedFailure: "registration count",
+	},
+	{
+		name: "a session waits for a late stream",
+		edits: []edit{
+			{"../client/session_poll.go", "case !t.isRefused(s):", "case !t.isRefused(s):\nreturn maxClockTime\ncase false:"},
+		},
+		testPackage:     "../client",
+		scenario:        "TestSessionsFollowChecksWhileTheirStreamIsLate",
 		expectedFailure: "the session lasted until",
+	},
+	{
+		name: "a check of one grant confirms a later grant of a session",
+		edits: []edit{
+			{"../client/session_poll.go", "if allow.ExpiresAt.Before(s.expiresAt) {", "if false {"},
+		},
+		testPackage:     "../client",
+		scenario:        "TestSessionWithALateStreamEndsWithItsLastGrant",
+		expectedFailure: "the session has ended",
+	},
+	{
+		name: "a session misses a new membership of its delegator",
+		edits: []edit{
+			{"server/session/changes.go", "if access.HasReadDelegatorGroups {", "if false {"},
+		},
+		testPackage:     "server/session",
+		scenario:        "TestMembershipOfTheDelegatorExtendsASession",
+		expectedFailure: "expiry",
 	},
 	{
 		name: "a session misses the revocation of a delegator",

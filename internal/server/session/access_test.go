@@ -44,6 +44,9 @@ func (w *randomWriter) applyRandomWrite() {
 		validity += fmt.Sprintf(" not_before {seconds: %d}", w.Now.ToProto().GetSeconds()+random.Int64N(40))
 	}
 	actions := chooseRecent(random, []string{`actions: "read"`, `action_sets: "set"`})
+	if random.IntN(3) == 0 {
+		actions += ` condition: "member"`
+	}
 	caller := "admin"
 	choices := []string{
 		fmt.Sprintf(`grant {subject: %q resource: %q %s %s delegation_depth: 3}`, subject, pattern, actions, validity),
@@ -97,6 +100,8 @@ func TestUpdatesAgreeWithChecksAfterRandomWrites(t *testing.T) {
 	for seed := range uint64(8) {
 		runWithFixture(t, func(f *fixture) {
 			f.Random = rand.New(rand.NewPCG(seed, 0))
+			f.RunWrite("admin", `create_group {group: "g0"}`)
+			f.RunWrite("admin", `put_condition {name: "member" required_groups: "g0"}`)
 			writer := &randomWriter{fixture: f, grants: []*pb.Grant{f.IssueGrant("alice", time.Minute)}, memberships: []*pb.Membership{{}}}
 			var registrations []*pb.SessionRegistration
 			for id := range len(randomSubjects) * len(randomResources) {
@@ -268,7 +273,8 @@ func (f *fixture) getImpact(changes changeSet, subject string) (highest impact) 
 	snapshot := f.Machine.GetIndex().OpenSnapshot(f.Machine.GetSummary().GetHorizon(), model.Interval{})
 	defer snapshot.Close()
 	query := model.Query{Subject: subject, Action: "read", Resource: "docs/a"}
-	for _, sessionKey := range listKeys(snapshot, query, snapshot.FindContinuousAccess(query, f.Now).Records) {
+	access := snapshot.FindContinuousAccess(query, f.Now)
+	for _, sessionKey := range listKeys(snapshot, query, &access) {
 		highest = max(highest, changes[sessionKey])
 	}
 	return highest
@@ -307,6 +313,59 @@ func TestChangeDuringAnEvaluationQueuesTheSessionAgain(t *testing.T) {
 	evaluated, queue := &version{}, &workQueue{ready: make(chan struct{}, 1)}
 	source.dependents.appendVersion(evaluated, &version{changes: changeSet{revokedKey: mayShorten}}, &source.latest)
 	source.dependents.setKeys(&session{queue: queue}, []key{revokedKey}, evaluated)
-	taken, _ := source.dependents.takeSessions(queue, sliceSessionCount)
+	taken, _ := source.dependents.takeSessions(queue)
 	testutil.RequireEqual(t, "queued session count", len(taken), 1)
+}
+
+func TestMembershipOfTheDelegatorExtendsASession(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		f.RunWrite("admin", `create_group {group: "oncall"}`)
+		membership := f.RunWrite("admin", `add_member {group: "oncall" subject: "alice" ttl {seconds: 30}}`).Membership
+		f.RunWrite("admin", `add_member {group: "oncall" subject: "bob" ttl {seconds: 600}}`)
+		f.RunWrite("admin", `put_condition {name: "oncall" required_groups: "oncall"}`)
+		root := f.RunWrite("admin",
+			`grant {subject: "alice" resource: "docs/a" actions: "read" ttl {seconds: 600} delegation_depth: 1 condition: "oncall"}`).Grant
+		f.RunWrite("alice", `delegate {parent_grant_id: %q subject: "bob" resource: "docs/a" actions: "read" ttl {seconds: 500}}`, root.GrantId)
+		f.replicateWrites()
+		s := f.openStream("bob")
+		s.sendRequest(newRegistration(1, "bob", "docs/a"))
+		s.requireExpiry(&pb.Grant{ExpiresAt: membership.ExpiresAt})
+		membership = f.RunWrite("admin", `renew {membership_id: %q ttl {seconds: 100}}`, membership.MembershipId).Membership
+		f.replicateWrites()
+		s.requireExpiry(&pb.Grant{ExpiresAt: membership.ExpiresAt})
+		// The session then relies on no record of the delegator.
+		own := f.IssueGrant("bob", 200*time.Second)
+		f.replicateWrites()
+		s.requireExpiry(own)
+		membership = f.RunWrite("admin", `add_member {group: "oncall" subject: "alice" ttl {seconds: 300}}`).Membership
+		f.replicateWrites()
+		s.requireExpiry(&pb.Grant{ExpiresAt: membership.ExpiresAt})
+	})
+}
+
+func TestRevokeOfThePresentGrantOvertakesOtherEvaluations(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		grants, previous := f.scheduleGrants(2*maxSourceKeyCount), f.replica.acknowledged
+		f.ExpectWrite("admin", f.NewRevoke(f.IssueGrant("dana", time.Hour)), statetest.Succeeded)
+		f.acknowledgeWrites()
+		changes, _ := readChanges(previous, f.replica.acknowledged)
+		testutil.RequireEqual(f, "impact of an unrelated revoke", f.getImpact(changes, "alice"), mayShorten)
+		changes.addRevocation(newRecordKey(f.DecideCheck("alice", "docs/a").GrantID))
+		testutil.RequireEqual(f, "impact of a revoke of "+grants[0].GetGrantId(), f.getImpact(changes, "alice"), mayRevoke)
+	})
+	source, queue := &dependents{}, &workQueue{ready: make(chan struct{}, 1)}
+	sessions := make([]*session, 10*sliceSessionCount)
+	for index := range sessions {
+		sessions[index] = &session{queue: queue}
+	}
+	endCount := source.queueSessions(queue, sessions, mayShorten)
+	source.queueSessions(queue, sessions[len(sessions)-1:], mayRevoke)
+	taken, takenCount := source.takeSessions(queue)
+	testutil.RequireEqual(t, "first session", taken[0], sessions[len(sessions)-1])
+	for takenCount < endCount {
+		var next []*session
+		next, takenCount = source.takeSessions(queue)
+		taken = append(taken, next...)
+	}
+	testutil.RequireEqual(t, "evaluation count", len(taken), len(sessions))
 }

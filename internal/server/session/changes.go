@@ -16,7 +16,7 @@ import (
 const (
 	// maxPrefixSegmentCount is the number of leading segments by which a change selects resources.
 	maxPrefixSegmentCount = 3
-	// maxSourceKeyCount bounds a session's keys of records and holders. A session with more has anyRevocationKey instead.
+	// maxSourceKeyCount bounds a session's keys of records and holders. A session with more has anyRevocationKey for the later ones.
 	maxSourceKeyCount = 24
 )
 
@@ -32,7 +32,8 @@ const (
 	noImpact impact = iota
 	mayExtend
 	mayShorten
-	impactCount
+	// mayRevoke is mayShorten for a change that names one of the session's own records or holders.
+	mayRevoke
 )
 
 // key is the hash of something that sessions depend on and that changes name. A collision costs only an evaluation.
@@ -43,6 +44,8 @@ var (
 	anyRevocationKey = newRecordKey(model.ID{})
 	// reachKey stands for the sessions that reach further resources, so that any deny rule may end them.
 	reachKey = newHolderKey("")
+	// delegatorKey stands for the sessions whose search has read the groups of a delegator, so that any membership may extend them.
+	delegatorKey = newHolderKey("\x00delegator")
 )
 
 func newRecordKey(id model.ID) key { return key(maphash.Comparable(keySeed, id)) }
@@ -70,16 +73,24 @@ func listPrefixes(resource string) []string {
 	return prefixes
 }
 
-// listKeys returns the keys of every change that can alter the access to query, which records allow.
-func listKeys(snapshot *index.Snapshot, query model.Query, records []model.ID) (keys []key) {
-	for _, id := range records {
+// listKeys returns the keys of every change that can alter access, which is that to query.
+func listKeys(snapshot *index.Snapshot, query model.Query, access *index.ContinuousAccess) (keys []key) {
+	// The records that allow at present come first, and only their revocation can end the session at once.
+	for _, id := range access.Records {
 		snapshot.WalkRevocationSources(id, func(source model.ID, holder string) {
-			keys = append(keys, newRecordKey(source), newHolderKey(holder))
+			for _, sourceKey := range [...]key{newRecordKey(source), newHolderKey(holder)} {
+				if len(keys) <= maxSourceKeyCount && !slices.Contains(keys, sourceKey) {
+					keys = append(keys, sourceKey)
+				}
+			}
 		})
+		if len(keys) > maxSourceKeyCount {
+			keys[maxSourceKeyCount] = anyRevocationKey
+			break
+		}
 	}
-	slices.Sort(keys)
-	if keys = slices.Compact(keys); len(keys) > maxSourceKeyCount {
-		keys = []key{anyRevocationKey}
+	if access.HasReadDelegatorGroups {
+		keys = append(keys, delegatorKey)
 	}
 	if reach, _ := query.Context.GetReach(); len(reach.Resources) > 0 {
 		keys = append(keys, reachKey)
@@ -149,7 +160,7 @@ func (c changeSet) addChange(snapshot *index.Snapshot, change feed.Change) {
 }
 
 func (c changeSet) addRevocation(revoked key) {
-	c[revoked], c[anyRevocationKey] = mayShorten, mayShorten
+	c[revoked], c[anyRevocationKey] = mayRevoke, mayShorten
 }
 
 // addExtension takes a new or renewed grant, or a membership, whose pattern is empty.
@@ -157,7 +168,9 @@ func (c changeSet) addExtension(holder, pattern string) {
 	if _, isGroup := model.ParseGroupKey(holder); isGroup {
 		holder = ""
 	}
-	c.addScope(holder, pattern, mayExtend)
+	if c.addScope(holder, pattern, mayExtend); pattern == "" {
+		c[delegatorKey] = mayExtend
+	}
 }
 
 func (c changeSet) addScope(subject, pattern string, changeImpact impact) {

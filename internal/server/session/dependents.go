@@ -16,7 +16,9 @@ type link struct {
 // workQueue holds the sessions of one stream that need an evaluation. dependents.mutex guards it.
 type workQueue struct {
 	// byImpact has a first-in, first-out queue for each impact. An element counts only while that is the session's queuedImpact.
-	byImpact [impactCount][]*session
+	byImpact [mayShorten + 1][]*session
+	// urgent has the sessions with isUrgent, which have been queued with mayRevoke. They also have an element for mayShorten.
+	urgent []*session
 	// takenCount is the number of elements that have left the queue of mayShorten.
 	takenCount int
 	// ready has an element while a queue has one.
@@ -24,7 +26,10 @@ type workQueue struct {
 }
 
 func (q *workQueue) addSession(s *session, changeImpact impact) {
-	if changeImpact > s.queuedImpact {
+	if changeImpact == mayRevoke && !s.isUrgent {
+		s.isUrgent, q.urgent = true, append(q.urgent, s)
+	}
+	if changeImpact = min(changeImpact, mayShorten); changeImpact > s.queuedImpact {
 		s.queuedImpact, q.byImpact[changeImpact] = changeImpact, append(q.byImpact[changeImpact], s)
 		q.signalWork()
 	}
@@ -66,13 +71,23 @@ func (d *dependents) queueSessions(q *workQueue, sessions []*session, changeImpa
 	return q.takenCount + len(q.byImpact[mayShorten])
 }
 
-// takeSessions removes up to maxCount sessions of each impact from q, so that neither queue starves the other.
-func (d *dependents) takeSessions(q *workQueue, maxCount int) (taken []*session, takenCount int) {
+// takeSessions removes up to sliceSessionCount sessions from each queue of q, so that none starves another.
+func (d *dependents) takeSessions(q *workQueue) (taken []*session, takenCount int) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	urgentCount := min(len(q.urgent), sliceSessionCount)
+	for _, s := range q.urgent[:urgentCount] {
+		if s.isUrgent = false; s.queuedImpact == mayShorten {
+			s.queuedImpact, taken = noImpact, append(taken, s)
+		}
+	}
+	clear(q.urgent[:urgentCount])
+	if q.urgent = q.urgent[urgentCount:]; len(q.urgent) > 0 {
+		q.signalWork()
+	}
 	for queuedImpact := mayShorten; queuedImpact > noImpact; queuedImpact-- {
 		queued := q.byImpact[queuedImpact]
-		count := min(len(queued), maxCount)
+		count := min(len(queued), sliceSessionCount)
 		for _, s := range queued[:count] {
 			if s.queuedImpact == queuedImpact {
 				s.queuedImpact, taken = noImpact, append(taken, s)

@@ -44,7 +44,7 @@ func (m *sliceMeter) CountSteps(int) {
 
 // sendNextSlice evaluates the next queued sessions. It sends refusals, their updates and any confirmation that is due.
 func (s *stream) sendNextSlice(ctx context.Context, refusals []*pb.SessionUpdate) error {
-	taken, takenCount := s.follower.dependents.takeSessions(&s.queue, sliceSessionCount)
+	taken, takenCount := s.follower.dependents.takeSessions(&s.queue)
 	response := &pb.SessionStreamResponse{Updates: refusals}
 	if len(taken) > 0 {
 		if failure := s.evaluateSessions(ctx, taken, response); failure != nil {
@@ -96,7 +96,7 @@ func (s *stream) evaluateSession(snapshot *index.Snapshot, evaluated *session, l
 		s.removeSession(evaluated)
 		return &pb.SessionUpdate{Id: evaluated.id, Reason: access.Reason}
 	}
-	s.follower.dependents.setKeys(evaluated, listKeys(snapshot, evaluated.query, access.Records), latest)
+	s.follower.dependents.setKeys(evaluated, listKeys(snapshot, evaluated.query, &access), latest)
 	if delete(s.truncated, evaluated); access.IsTruncated {
 		s.truncated[evaluated] = start + (access.ExpiresAt-start)/truncatedSearchDivisor
 	}

@@ -8,6 +8,7 @@ import (
 	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/state/feed"
+	"polaris.example/grantd/internal/state/index"
 	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/wire"
 )
@@ -33,7 +34,8 @@ func TestRuleOnAnotherSpellingEndsTheSessionOfAURL(t *testing.T) {
 
 func TestUnrelatedRuleEvaluatesNoSessionOfAURL(t *testing.T) {
 	checkContext, _ := model.Context{}.WithReach(model.Reach{URLRoot: "wiki"})
-	keys := listKeys(nil, model.Query{Subject: "alice", Action: "GET", Resource: "wiki/Payroll;v=1/a", Context: checkContext}, nil)
+	query := model.Query{Subject: "alice", Action: "GET", Resource: "wiki/Payroll;v=1/a", Context: checkContext}
+	keys := listKeys(nil, query, &index.ContinuousAccess{})
 	for pattern, expected := range map[string]bool{
 		"prod/web/**": false, "wiki/plans/**": false, "wiki/PAYROLL/**": true, "*/payroll/a": true,
 	} {

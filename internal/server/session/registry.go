@@ -34,6 +34,7 @@ type session struct {
 	// dependents.mutex guards the remaining fields.
 	queue        *workQueue
 	queuedImpact impact
+	isUrgent     bool
 	links        []link
 }
 

@@ -93,6 +93,7 @@ func (r policyReader) addDelegatorGroups(name reference, owner, descendant *stor
 	if version == nil || version.requiredGroups.isEmpty() {
 		return
 	}
+	r.hasReadDelegatorGroups = true
 	for child := descendant; child != owner && result.Reason != pb.Reason_CONDITION_FAILED; child = r.arena.getGrant(child.parent) {
 		held := child.parent
 		if path := child.getPath(); len(path) > 0 {

@@ -17,8 +17,10 @@ type ContinuousAccess struct {
 	ExpiresAt model.Time
 	// IsTruncated is true if the search reached its limit, so that the access can last beyond ExpiresAt.
 	IsTruncated bool
-	// Records are grants and memberships that together allow until ExpiresAt.
+	// Records are grants and memberships that together allow until ExpiresAt, from the earliest.
 	Records []model.ID
+	// HasReadDelegatorGroups is true if a membership of another subject than the query's can extend the access.
+	HasReadDelegatorGroups bool
 }
 
 // FindContinuousAccess returns the access to query from start on, which must not precede the horizon's floor. A grant
@@ -33,7 +35,9 @@ func (s *Snapshot) FindContinuousAccess(query model.Query, start model.Time) Con
 		var decision model.Decision
 		r.interval, r.isFuture = model.Interval{Earliest: earliest, Latest: latest}, earliest > start
 		r.recordsMemberships, r.requiredMemberships = true, r.requiredMemberships[:0]
+		r.hasReadDelegatorGroups = false
 		r.decideQuery(&query, &path, &decision)
+		access.HasReadDelegatorGroups = access.HasReadDelegatorGroups || r.hasReadDelegatorGroups
 		s.changedIndex = max(s.changedIndex, decision.ChangedIndex)
 		if decision.Reason == pb.Reason_ALLOWED {
 			if decision.NotBefore <= start {

@@ -47,6 +47,8 @@ type reader struct {
 	conditions          conditionScope
 	// lacksContext is set once a grant has answered CONTEXT_MISSING.
 	lacksContext bool
+	// hasReadDelegatorGroups is set once a condition has required a group of a delegator.
+	hasReadDelegatorGroups bool
 }
 
 func newReader(x *Index, at model.Horizon, interval model.Interval) reader {
