@@ -31,7 +31,7 @@ type retirementSet struct {
 
 func (s *retirementSet) setList(senderKey []byte, retirements []*pb.ServerKeyRetirement) {
 	if len(retirements) > 0 {
-		s.listsBySender.Store(string(senderKey), retirements[:min(len(retirements), trust.MaxRetirementCount)])
+		s.listsBySender.Store(string(senderKey), retirements)
 	}
 }
 

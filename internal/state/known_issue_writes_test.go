@@ -1,8 +1,6 @@
 package state_test
 
 import (
-	"bytes"
-	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -14,7 +12,6 @@ import (
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/state/statetest"
 	"polaris.example/grantd/internal/state/tables"
-	"polaris.example/grantd/internal/state/writes/accesscontrol"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -105,37 +102,4 @@ func TestKnownIssueShapeOfManyRevokedGrantsCountsAgainstTheLimit(t *testing.T) {
 		f.ExpectWrite("alice", f.NewRevoke(delegation), statetest.Succeeded)
 	}
 	expectWronglyRefusedWrite(f, statetest.NewCaller("alice"), newDelegation(tables.MaxShapeCountPerIssuer), "would be a new shape")
-}
-
-// A subject that has 64 revoked tokens cannot revoke a further one.
-func TestKnownIssueTokenBeyondTheLimitCannotBeRevoked(t *testing.T) {
-	f := statetest.NewFixture(t)
-	newRevocation := func() (*wire.Caller, *pb.Write) {
-		expiresAt := f.Now.Add(time.Hour)
-		caller := &wire.Caller{Subject: "alice", NotAfterUnixNanos: int64(expiresAt), TokenId: model.NewTokenID(expiresAt, []byte(f.NewID()))}
-		return caller, f.ParseWrite(`revoke_token {token_id: %q}`, caller.TokenId)
-	}
-	for range accesscontrol.MaxRevokedTokenCount {
-		caller, write := newRevocation()
-		f.ExpectWriteBy(caller, write, statetest.Succeeded)
-	}
-	caller, write := newRevocation()
-	expectWronglyRefusedWrite(f, caller, write, apierror.LimitExceeded)
-}
-
-// The audit log keeps the signed retirement of a refused removal of a node.
-func TestKnownIssueRefusedNodeRemovalLeavesItsSignedRetirementInTheAuditLog(t *testing.T) {
-	f, signature := statetest.NewFixture(t), strings.Repeat("S", 64)
-	f.ExpectRefusal("admin", apierror.FailedPrecondition, `remove_node {name: "a1"
-		server_keys {retirements {key_fingerprints: %q authority_public_key: %[1]q signature: %q}}}`, strings.Repeat("K", 32), signature)
-	exported, failure := f.ExportAudit(0)
-	statetest.RequireReason(t, failure, statetest.Succeeded)
-	encoded, err := exported.MarshalVT()
-	testutil.RequireNoError(t, err)
-	testutil.ExpectFailure(t, "has the signature", func() error {
-		if bytes.Contains(encoded, []byte(signature)) {
-			return errors.New("the audit export has the signature of the refused retirement")
-		}
-		return nil
-	})
 }

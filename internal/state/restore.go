@@ -13,6 +13,7 @@ import (
 	"polaris.example/grantd/internal/state/access"
 	"polaris.example/grantd/internal/state/execution"
 	"polaris.example/grantd/internal/state/idempotency"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/state/writes/cluster"
 	"polaris.example/grantd/internal/wire"
@@ -81,7 +82,7 @@ func (m *Machine) Restore(restore Restore, hash [32]byte) (endedGrantCount int, 
 	record := t.Cluster.NewTrustRecord(restore.Nodes)
 	for _, retirement := range restore.Retirements {
 		if !trust.HasRetirement(record, retirement) {
-			trust.RetireServerKeys(record, []*pb.ServerKeyRetirement{proto.CloneOf(retirement)})
+			trust.RetireServerKeys(record, []*pb.ServerKeyRetirement{proto.CloneOf(retirement)}, t.HasRule(migration.RetirementsAreKept))
 		}
 	}
 	t.Cluster.PutTrustRecord(record)

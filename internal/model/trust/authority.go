@@ -11,6 +11,7 @@ const (
 	// MaxReportedAuthorityCount limits ReportNodeKeysRequest.AuthorityKeys.
 	MaxReportedAuthorityCount = 256
 	// maxRefusedAuthorityCount limits the authorities that no voter has in its CA file. The record forgets the oldest.
+	// From cluster format 6, retired authorities do not count.
 	maxRefusedAuthorityCount = 256
 )
 
@@ -41,10 +42,11 @@ func ListAuthorityKeys(record *pb.TrustRecord, state pb.TrustRecord_Authority_St
 }
 
 // RetireAuthority gives the authority its final state.
-func RetireAuthority(next *pb.TrustRecord, keyFingerprint []byte) {
+// keepsRetired is whether the cluster format has the rule RetirementsAreKept.
+func RetireAuthority(next *pb.TrustRecord, keyFingerprint []byte, keepsRetired bool) {
 	authority := findOrAddAuthority(next, keyFingerprint)
 	authority.State, authority.ListedBy, authority.RemovedBy = pb.TrustRecord_Authority_RETIRED, nil, nil
-	evictRefusedAuthorities(next)
+	evictRefusedAuthorities(next, keepsRetired)
 }
 
 // setVoterAuthorities records that the CA file of voter has exactly the authorities of keyFingerprints.
@@ -63,7 +65,6 @@ func setVoterAuthorities(next *pb.TrustRecord, voter string, keyFingerprints [][
 			countVote(authority, voters, voter, ContainsKey(keyFingerprints, authority.KeyFingerprint), keepsRemovals)
 		}
 	}
-	evictRefusedAuthorities(next)
 }
 
 // countVote changes the state of authority once a majority of voters agrees. It then discards the opposing votes,
@@ -103,10 +104,10 @@ func countVote(authority *pb.TrustRecord_Authority, voters []string, voter strin
 	}
 }
 
-func evictRefusedAuthorities(next *pb.TrustRecord) {
+func evictRefusedAuthorities(next *pb.TrustRecord, keepsRetired bool) {
 	refusedCount := 0
 	for index, authority := range slices.Backward(next.Authorities) {
-		if len(authority.ListedBy) > 0 {
+		if len(authority.ListedBy) > 0 || keepsRetired && authority.State == pb.TrustRecord_Authority_RETIRED {
 			continue
 		}
 		if refusedCount++; refusedCount > maxRefusedAuthorityCount {

@@ -56,8 +56,8 @@ func TestStateOfAnAuthorityFollowsTheMajorityOfVoters(t *testing.T) {
 			if step[0] == '+' {
 				report.AuthorityKeys = [][]byte{key}
 			}
-			ApplyReport(record, report, true)
-			testutil.RequireEqual(t, name+": a repeated report changes the record", ApplyReport(record, report, true), false)
+			ApplyReport(record, report, true, true)
+			testutil.RequireEqual(t, name+": a repeated report changes the record", ApplyReport(record, report, true, true), false)
 		}
 		testutil.RequireEqual(t, name, FindAuthority(record, key).GetState(), test.expected)
 	}
@@ -67,9 +67,9 @@ func TestRecordStaysBoundedUnderShortLivedKeys(t *testing.T) {
 	record := newRecord(1)
 	for index := range 2 * maxRefusedAuthorityCount {
 		key := fmt.Append(nil, index)
-		ApplyReport(record, &pb.ReportNodeKeysRequest{Node: "1", ServerKey: key, AuthorityKeys: [][]byte{[]byte("own"), key}}, true)
+		ApplyReport(record, &pb.ReportNodeKeysRequest{Node: "1", ServerKey: key, AuthorityKeys: [][]byte{[]byte("own"), key}}, true, true)
 	}
 	testutil.RequireEqual(t, "the authority count", len(record.Authorities), maxRefusedAuthorityCount+2)
-	testutil.RequireEqual(t, "the server key count", len(FindMachine(record, "1").ServerKeys), maxServerKeyCount)
+	testutil.RequireEqual(t, "the server key count", len(FindMachine(record, "1").ServerKeys), MaxServerKeyCount)
 	testutil.RequireEqual(t, "the oldest authority", FindAuthority(record, []byte("own")).GetState(), pb.TrustRecord_Authority_TRUSTED)
 }

@@ -125,12 +125,13 @@ func SetNodes(next *pb.TrustRecord, nodes []*pb.Node, floor model.Time) {
 }
 
 // ApplyReport records the keys that a node has found in its files. It reports whether that has changed next.
-// keepsRemovals is whether the cluster format has the rule PromotionKeepsAuthorityRemovals.
-func ApplyReport(next *pb.TrustRecord, report *pb.ReportNodeKeysRequest, keepsRemovals bool) (isChanged bool) {
+// keepsRemovals and keepsRetired are whether the cluster format has the rules PromotionKeepsAuthorityRemovals and RetirementsAreKept.
+func ApplyReport(next *pb.TrustRecord, report *pb.ReportNodeKeysRequest, keepsRemovals, keepsRetired bool) (isChanged bool) {
 	previous := proto.CloneOf(next)
 	AddServerKey(next, report.GetNode(), report.GetServerKey())
 	if FindNode(next, report.GetNode()).GetVoter() {
 		setVoterAuthorities(next, report.GetNode(), report.GetAuthorityKeys(), keepsRemovals)
+		evictRefusedAuthorities(next, keepsRetired)
 	}
 	return !proto.Equal(previous, next)
 }

@@ -1,18 +1,17 @@
 package trust
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
-
-	"google.golang.org/protobuf/proto"
 
 	pb "polaris.example/grantd/api/grantdv1"
 )
 
 const (
-	// maxServerKeyCount limits the server keys of one machine. Only short-lived certificates reach it, and the record forgets the oldest.
-	maxServerKeyCount = 16
-	// MaxRetirementCount limits TrustRecord.Retirements. The record forgets the oldest.
+	// MaxServerKeyCount limits the server keys of one machine. The record forgets the oldest, so the commands retire keys before that.
+	MaxServerKeyCount = 16
+	// MaxRetirementCount limits TrustRecord.Retirements in cluster format 5, which forgets the oldest.
 	MaxRetirementCount = 256
 	// MaxRetiredKeyCount limits the keys of one retirement.
 	MaxRetiredKeyCount = 64
@@ -25,7 +24,7 @@ func AddServerKey(next *pb.TrustRecord, name string, keyFingerprint []byte) {
 		return
 	}
 	machine := findOrAddMachine(next, name)
-	machine.ServerKeys = keepLast(append(machine.ServerKeys, keyFingerprint), maxServerKeyCount)
+	machine.ServerKeys = keepLast(append(machine.ServerKeys, keyFingerprint), MaxServerKeyCount)
 }
 
 func keepLast[T any](elements []T, count int) []T { return elements[max(0, len(elements)-count):] }
@@ -42,11 +41,21 @@ func HasRetirement(record *pb.TrustRecord, retirement *pb.ServerKeyRetirement) b
 	if len(retirement.GetSignature()) == 0 {
 		return !slices.ContainsFunc(retirement.GetKeyFingerprints(), func(key []byte) bool { return !IsServerKeyRetired(record, key) })
 	}
-	return slices.ContainsFunc(record.GetRetirements(), func(other *pb.ServerKeyRetirement) bool { return proto.Equal(other, retirement) })
+	return slices.ContainsFunc(
+		record.GetRetirements(),
+		func(other *pb.ServerKeyRetirement) bool { return includesRetirement(other, retirement) },
+	)
+}
+
+// includesRetirement reports whether the authority of other has signed retirement too, and listed all keys of other in it.
+func includesRetirement(retirement, other *pb.ServerKeyRetirement) bool {
+	return len(retirement.GetSignature()) > 0 && bytes.Equal(retirement.GetAuthorityPublicKey(), other.GetAuthorityPublicKey()) &&
+		!slices.ContainsFunc(other.GetKeyFingerprints(), func(key []byte) bool { return !ContainsKey(retirement.GetKeyFingerprints(), key) })
 }
 
 // RetireServerKeys adds retirements, and removes their keys from the machines and from the earlier retirements without a signature.
-func RetireServerKeys(next *pb.TrustRecord, retirements []*pb.ServerKeyRetirement) {
+// keepsAll is whether the cluster format has the rule RetirementsAreKept.
+func RetireServerKeys(next *pb.TrustRecord, retirements []*pb.ServerKeyRetirement, keepsAll bool) {
 	added := &pb.TrustRecord{Retirements: retirements}
 	isRetired := func(key []byte) bool { return IsServerKeyRetired(added, key) }
 	for _, machine := range next.Machines {
@@ -57,8 +66,24 @@ func RetireServerKeys(next *pb.TrustRecord, retirements []*pb.ServerKeyRetiremen
 			earlier.KeyFingerprints = slices.DeleteFunc(earlier.KeyFingerprints, isRetired)
 		}
 	}
-	isEmpty := func(retirement *pb.ServerKeyRetirement) bool { return len(retirement.KeyFingerprints) == 0 }
-	next.Retirements = keepLast(append(slices.DeleteFunc(next.Retirements, isEmpty), retirements...), MaxRetirementCount)
+	isRedundant := func(earlier *pb.ServerKeyRetirement) bool {
+		return len(earlier.KeyFingerprints) == 0 || keepsAll && HasRetirement(added, earlier)
+	}
+	if next.Retirements = append(slices.DeleteFunc(next.Retirements, isRedundant), retirements...); !keepsAll {
+		next.Retirements = keepLast(next.Retirements, MaxRetirementCount)
+	}
+}
+
+// MergeEarlierKeys adds to keyFingerprints the keys of as many earlier retirements as one retirement can list. That one then replaces
+// them in the record, which thus grows only by the fingerprints. It takes only the retirements for which isMergeable is true.
+func MergeEarlierKeys(record *pb.TrustRecord, keyFingerprints [][]byte, isMergeable func(*pb.ServerKeyRetirement) bool) [][]byte {
+	for _, earlier := range record.GetRetirements() {
+		missing := slices.DeleteFunc(slices.Clone(earlier.KeyFingerprints), func(key []byte) bool { return ContainsKey(keyFingerprints, key) })
+		if len(keyFingerprints)+len(missing) <= MaxRetiredKeyCount && isMergeable(earlier) {
+			keyFingerprints = slices.Concat(keyFingerprints, missing)
+		}
+	}
+	return keyFingerprints
 }
 
 // ListUnsignedKeys returns the retired server keys that clients still accept, because no authority has signed their retirement.

@@ -134,6 +134,9 @@ func (c *Cluster) MoveNode(ctx context.Context, request NodeRequest, address, ou
 	if err := requireMajorityWithout(node, change.status); err != nil {
 		return nil, err
 	}
+	if err := change.retireKeysAtLimit(ctx, node); err != nil {
+		return nil, err
+	}
 	endpoints := spec.GetEndpoints()
 	node.GrpcAddress = endpoints.GRPCAddress
 	node.HttpUrl = endpoints.HTTPURL
@@ -152,6 +155,11 @@ func (c *Cluster) RotateNode(
 	spec, err := request.newNodeSpec(node.GetSite(), node.GetGrpcAddress())
 	if err != nil {
 		return nil, err
+	}
+	if rotation.Certificate {
+		if err := change.retireKeysAtLimit(ctx, node); err != nil {
+			return nil, err
+		}
 	}
 	return change.putNodeWithFiles(ctx, outputDirectory, func() (*pb.Node, error) {
 		// A retry skips this function, so the rotation that its first attempt began does not refuse it.

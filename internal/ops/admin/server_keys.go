@@ -3,14 +3,19 @@ package admin
 import (
 	"bytes"
 	"context"
+	"crypto/x509"
 	"fmt"
 	"slices"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/base/signature"
 	"polaris.example/grantd/internal/model/trust"
 	"polaris.example/grantd/internal/ops/deployment"
 	"polaris.example/grantd/internal/state/migration"
 )
+
+// minMergedRetirementCount is the number of retirements from which each further one replaces some. Version 0.5.0 reads only 256.
+const minMergedRetirementCount = 16
 
 func hasTrustRecord(status *pb.GetStatusResponse) bool {
 	return migration.Format(status.GetClusterFormat()).HasRule(migration.TrustRecordHasGenerations)
@@ -77,10 +82,36 @@ func (c *nodeChange) newServerKeyChange(directory string) (change *pb.ServerKeyC
 	if keys = keys[:min(len(keys), trust.MaxRetiredKeyCount)]; len(keys) == 0 {
 		return change, nil
 	}
-	if change.Retirements, err = c.cluster.Files.SignRetirements(keys); err == nil && len(change.Retirements) == 0 {
+	if change.Retirements, err = c.signRetirements(keys); err == nil && len(change.Retirements) == 0 {
 		change.Retirements = []*pb.ServerKeyRetirement{{KeyFingerprints: keys}}
 		c.result.Notes = append(c.result.Notes, fmt.Sprintf(
 			"%s has no ca.key, so clients accept the retired server keys until you change any node with a directory that has it.", c.cluster.Files))
 	}
 	return change, err
+}
+
+// signRetirements returns no retirement without the authority's key. Beyond minMergedRetirementCount, it also lists earlier keys.
+func (c *nodeChange) signRetirements(keys [][]byte) ([]*pb.ServerKeyRetirement, error) {
+	signed, err := c.cluster.Files.SignRetirements(keys)
+	if err != nil || len(signed) == 0 || len(c.record.GetRetirements()) < minMergedRetirementCount {
+		return signed, err
+	}
+	// The cluster verifies no signature, and the authority must not sign keys that somebody else has chosen.
+	isSignedByIssuer := func(earlier *pb.ServerKeyRetirement) bool {
+		publicKey, err := x509.ParsePKIXPublicKey(signed[0].AuthorityPublicKey)
+		return err == nil && signature.Verify(publicKey, trust.FormatRetirementStatement(earlier), earlier.Signature)
+	}
+	return c.cluster.Files.SignRetirements(trust.MergeEarlierKeys(c.record, keys, isSignedByIssuer))
+}
+
+// retireKeysAtLimit retires the earlier server keys of node if the record would forget one for a further certificate.
+func (c *nodeChange) retireKeysAtLimit(ctx context.Context, node *pb.Node) error {
+	if len(trust.FindMachine(c.record, c.name).GetServerKeys()) < trust.MaxServerKeyCount {
+		return nil
+	}
+	if c.retireEarlierServerKeys(ctx, node); len(c.retiredServerKeys) == 0 {
+		return fmt.Errorf("node %q has the limit of %d server keys, and does not report which one it uses; start it, or run \"node replace\"",
+			c.name, trust.MaxServerKeyCount)
+	}
+	return nil
 }

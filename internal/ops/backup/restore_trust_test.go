@@ -27,7 +27,7 @@ func TestRestoreKeepsTheRetirementsOfTheNodesFile(t *testing.T) {
 	v := newTestVoter(t, 1)
 	backupPath := v.createOnlineBackup()
 	retirement := &pb.ServerKeyRetirement{KeyFingerprints: [][]byte{bytes.Repeat([]byte{1}, 32)}, Signature: []byte("signed")}
-	templatePath := v.recordChange(func(next *pb.TrustRecord) { trust.RetireServerKeys(next, []*pb.ServerKeyRetirement{retirement}) })
+	templatePath := v.recordChange(func(next *pb.TrustRecord) { trust.RetireServerKeys(next, []*pb.ServerKeyRetirement{retirement}, true) })
 	var archives []string
 	// The second restore finds the record of an earlier cluster in the file, and the third repeats the second from its log.
 	for _, clusterID := range []string{"first", "second", "third"} {

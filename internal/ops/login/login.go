@@ -98,7 +98,9 @@ func (s *Store) SignIn(ctx context.Context, options Options) error {
 		previous, replaced := s.findFile(), &record{}
 		if previous != "" && config.ReadJSON(previous, replaced) == nil {
 			if previous != s.path {
-				replaced.IDToken = "" // It may be that of another cluster.
+				for _, signIn := range append([]*record{replaced}, replaced.Replaced...) {
+					signIn.IDToken = "" // It may be that of another cluster.
+				}
 			}
 			stored.addReplaced(replaced)
 		}

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"time"
 
@@ -28,16 +29,24 @@ type record struct {
 	// arrival, so a constant error of that clock does not affect them.
 	RefreshAt time.Time `json:"refresh_at"`
 	ExpiresAt time.Time `json:"expires_at"`
-	// Replaced holds the earlier sign-ins, newest first, for SignOut. Revoking one at its
-	// replacement would end the commands that use it, and at some providers the new one too.
+	// Replaced holds the earlier sign-ins and the ID tokens that a refresh has replaced, newest first, for SignOut.
+	// Revoking one at its replacement would end the commands that use it, and at some providers the new one too.
 	Replaced []*record `json:"replaced,omitempty"`
 }
 
-const maxReplacedCount = 16
-
+// addReplaced takes previous and its Replaced, except for those with nothing left to revoke.
 func (r *record) addReplaced(previous *record) {
-	r.Replaced = append([]*record{previous}, previous.Replaced[:min(len(previous.Replaced), maxReplacedCount-1)]...)
-	previous.Replaced = nil
+	r.Replaced, previous.Replaced = slices.Concat([]*record{previous}, previous.Replaced, r.Replaced), nil
+	r.Replaced = slices.DeleteFunc(r.Replaced, func(replaced *record) bool {
+		if !replaced.mayHaveValidIDToken() {
+			replaced.IDToken = ""
+		}
+		return replaced.IDToken == "" && replaced.RefreshToken == ""
+	})
+}
+
+func (r *record) mayHaveValidIDToken() bool {
+	return r.IDToken != "" && time.Since(r.ExpiresAt) < maxRefreshMargin
 }
 
 // Store is the login file of one cluster.

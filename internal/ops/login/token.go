@@ -71,6 +71,9 @@ func (r *record) setTokens(tokens *oauth2.Token, responseDate time.Time) error {
 	}
 	// Both are truncated to whole seconds.
 	lifetime := claims.Expiry.Time().Sub(providerTime) - time.Second
+	if idToken != r.IDToken {
+		r.addReplaced(&record{IDToken: r.IDToken, ExpiresAt: r.ExpiresAt})
+	}
 	r.IDToken, r.ExpiresAt = idToken, time.Now().Add(lifetime).Round(0)
 	r.RefreshAt = r.ExpiresAt.Add(-min(maxRefreshMargin, lifetime/2))
 	return nil
@@ -216,7 +219,7 @@ func (s *Store) SignOut(ctx context.Context, revokeIDToken func(ctx context.Cont
 }
 
 func (r *record) revokeTokens(ctx context.Context, revokeIDToken func(context.Context, string) error) (failure error) {
-	if r.IDToken != "" && time.Since(r.ExpiresAt) < maxRefreshMargin {
+	if r.mayHaveValidIDToken() {
 		if err := revokeIDToken(ctx, r.IDToken); err != nil {
 			failure = fmt.Errorf("the ID token is deleted but not revoked: %w", err)
 		}

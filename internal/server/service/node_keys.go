@@ -35,8 +35,9 @@ func (r *keyReporter) reportKeys(ctx context.Context) *apierror.Error {
 		Node: node, ExpectedGeneration: summary.Trust.Generation,
 		ServerKey: keys.ServerKey, AuthorityKeys: limitAuthorityKeys(summary.Trust, keys.AuthorityKeys),
 	}
-	keepsRemovals := summary.HasRule(migration.PromotionKeepsAuthorityRemovals)
-	if trust.FindNode(summary.Trust, node) == nil || !trust.ApplyReport(trust.BeginGeneration(summary.Trust), report, keepsRemovals) {
+	keepsRemovals, keepsRetired := summary.HasRule(migration.PromotionKeepsAuthorityRemovals), summary.HasRule(migration.RetirementsAreKept)
+	if trust.FindNode(summary.Trust, node) == nil ||
+		!trust.ApplyReport(trust.BeginGeneration(summary.Trust), report, keepsRemovals, keepsRetired) {
 		r.record, r.keys = summary.Trust, keys
 		return nil
 	}

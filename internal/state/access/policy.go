@@ -114,7 +114,7 @@ func (p *Policy) AuthenticateForRecovery(caller *wire.Caller, floor model.Time) 
 	if failure := checkAuthorityListed(p.removedAuthorities, caller); failure != nil {
 		return failure
 	}
-	if p.Tokens.IsTokenRevoked(caller.GetTokenId()) {
+	if p.Tokens.isRevoked(caller) {
 		return newRevokedTokenError(caller)
 	}
 	if p.Tokens.precedesTokenCutoff(caller) {
@@ -139,7 +139,7 @@ func (p *Policy) IsCredentialValid(caller *wire.Caller, instant model.Time) bool
 		!p.IsCertificateRevoked(caller.GetCertificateSerial(), caller.GetIssuerKeyFingerprints()...) &&
 		!p.IsAnyAuthorityRetired(
 			caller.GetIssuerKeyFingerprints(),
-		) && !p.Tokens.IsTokenRevoked(caller.GetTokenId()) && !p.Tokens.precedesTokenCutoff(caller)
+		) && !p.Tokens.isRevoked(caller) && !p.Tokens.precedesTokenCutoff(caller)
 }
 
 // CheckNotLastAdmin requires an admin beside subjects and temporaryAdmin, which may be empty.

@@ -1,6 +1,9 @@
 package access
 
 import (
+	"crypto/sha256"
+	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -17,6 +20,8 @@ type TokenRevocations struct {
 	// revokedTokens ascends by ID. Its array is shared with earlier copies unless ownsRevokedTokens.
 	revokedTokens     []RevokedToken
 	ownsRevokedTokens bool
+	// cutoffsBySubject has the ID of each element of revokedTokens that is a subject's cutoff. It is replaced instead of changed.
+	cutoffsBySubject map[string]string
 	// tokenCutoff is nil unless a restore has lowered the floor. See RaiseTokenCutoff.
 	tokenCutoff *wire.Caller
 }
@@ -32,6 +37,56 @@ func (r *TokenRevocations) IsTokenRevoked(id string) bool {
 	}
 	_, isRevoked := r.findRevokedToken(id)
 	return isRevoked
+}
+
+// A subject's cutoff is stored as a revoked token. Its ID has an expiry and an issue time, and refuses the subject's tokens up to both.
+// The separator, which is in no token's ID, and a hash of the subject follow.
+const (
+	cutoffSeparator = "-"
+	timeLength      = 16
+)
+
+// isRevoked reports whether the token of caller is revoked by its ID, or by the cutoff of its subject.
+func (r *TokenRevocations) isRevoked(caller *wire.Caller) bool {
+	if caller.GetTokenId() == "" {
+		return false
+	}
+	cutoff, exists := r.cutoffsBySubject[caller.GetSubject()]
+	return r.IsTokenRevoked(caller.TokenId) || exists && r.NewSubjectCutoff(caller).ID == cutoff
+}
+
+// FindSubjectCutoff returns the cutoff that subject has revoked.
+func (r *TokenRevocations) FindSubjectCutoff(subject string) (cutoff RevokedToken, exists bool) {
+	id, exists := r.cutoffsBySubject[subject]
+	return RevokedToken{ID: id, Revoker: subject}, exists
+}
+
+// NewSubjectCutoff returns the lowest cutoff that refuses the token of caller, and every token that the present cutoff refuses.
+func (r *TokenRevocations) NewSubjectCutoff(caller *wire.Caller) RevokedToken {
+	expiry, issue := caller.TokenId[:min(len(caller.TokenId), timeLength)], model.GetTokenIDPrefix(model.Time(caller.IssuedUnixNanos))
+	if present, exists := r.cutoffsBySubject[caller.Subject]; exists {
+		expiry, issue = max(expiry, present[:timeLength]), max(issue, present[timeLength:2*timeLength])
+	}
+	id := fmt.Sprintf("%s%s%s%x", expiry, issue, cutoffSeparator, sha256.Sum256([]byte(caller.Subject)))
+	return RevokedToken{ID: id[:model.TokenIDLength], Revoker: caller.Subject}
+}
+
+func (r *TokenRevocations) updateCutoffs(token RevokedToken, isAdded bool) {
+	if !strings.Contains(token.ID, cutoffSeparator) {
+		return
+	}
+	cutoffs := map[string]string{token.Revoker: token.ID}
+	maps.Copy(cutoffs, r.cutoffsBySubject)
+	if r.cutoffsBySubject = cutoffs; !isAdded {
+		delete(cutoffs, token.Revoker)
+	}
+}
+
+// RemoveSubjectCutoff removes a result of FindSubjectCutoff from a result of Clone.
+func (r *TokenRevocations) RemoveSubjectCutoff(cutoff RevokedToken) {
+	r.revokedTokens = slices.DeleteFunc(slices.Clone(r.revokedTokens), func(token RevokedToken) bool { return token == cutoff })
+	r.ownsRevokedTokens = true
+	r.updateCutoffs(cutoff, false)
 }
 
 func newRevokedTokenError(caller *wire.Caller) *apierror.Error {
@@ -58,12 +113,17 @@ func (r *TokenRevocations) RevokeToken(token RevokedToken) {
 	}
 	index, _ := r.findRevokedToken(token.ID)
 	r.revokedTokens = slices.Insert(r.revokedTokens, index, token)
+	r.updateCutoffs(token, true)
 }
 
 // RemoveExpiredTokens removes from a result of Clone at most maxCount revoked tokens that have expired before floor, and returns them.
-func (r *TokenRevocations) RemoveExpiredTokens(floor model.Time, maxCount int) []RevokedToken {
+// It leaves the keptCount that have expired last.
+func (r *TokenRevocations) RemoveExpiredTokens(floor model.Time, maxCount, keptCount int) []RevokedToken {
 	expiredCount, _ := r.findRevokedToken(model.GetTokenIDPrefix(floor))
-	removed := r.revokedTokens[:min(expiredCount, maxCount)]
+	removed := r.revokedTokens[:min(max(0, expiredCount-keptCount), maxCount)]
+	for _, token := range removed {
+		r.updateCutoffs(token, false)
+	}
 	r.revokedTokens = r.revokedTokens[len(removed):]
 	return removed
 }

@@ -1,6 +1,7 @@
 package execution
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -67,6 +68,11 @@ func (e *Context) auditWrite(event *pb.AuditEvent, write *pb.Write) {
 		e.Change.Kind, e.IsSecurityEvent = pb.Change_KIND_UNSPECIFIED, false
 		if write.GetRequestAccess() != nil {
 			e.Change.RequestId = ""
+		}
+		if getServerKeyChange(write).GetRetirements() != nil && e.HasRule(migration.RefusedRetirementsAreNotAudited) {
+			// Clients would accept the signature from any server.
+			event.Write = proto.CloneOf(write)
+			getServerKeyChange(event.Write).Retirements = nil
 		}
 	}
 	event.AdditionalChanges = repeatChange(e.Change, e.AdditionalParts)
@@ -157,4 +163,8 @@ func repeatChange(change *pb.Change, parts []*pb.ResourceAccess) (changes []*pb.
 		changes = append(changes, other)
 	}
 	return changes
+}
+
+func getServerKeyChange(write *pb.Write) *pb.ServerKeyChange {
+	return cmp.Or(write.GetPutNode().GetServerKeys(), write.GetRemoveNode().GetServerKeys(), write.GetRetireAuthority().GetServerKeys())
 }

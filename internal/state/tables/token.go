@@ -4,11 +4,16 @@ import (
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/state/access"
 	"polaris.example/grantd/internal/state/keyspace"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/wire"
 )
 
-// purgedTokensPerRevocation exceeds 1, so that expired tokens do not accumulate.
-const purgedTokensPerRevocation = 4
+const (
+	// purgedTokensPerRevocation exceeds 1, so that expired tokens do not accumulate.
+	purgedTokensPerRevocation = 4
+	// KeptExpiredTokenCount is the number of revocations that remain after their tokens' expiry, in case the floor is wrong.
+	KeptExpiredTokenCount = 4096
+)
 
 var tokenCutoffKey = []byte{keyspace.PrefixMetadata, 't'}
 
@@ -28,11 +33,25 @@ func (l loader) loadRevokedTokens(policy *access.Policy) {
 
 // RevokeToken refuses a token that is not revoked yet, and deletes some that have expired.
 func (w PolicyWriter) RevokeToken(token access.RevokedToken) {
-	policy := w.getMutableAccess()
-	for _, expired := range policy.Tokens.RemoveExpiredTokens(w.transaction.Summary.Floor, purgedTokensPerRevocation) {
+	policy, keptCount := w.getMutableAccess(), 0
+	if w.transaction.HasRule(migration.ExpiredSignOutsAreKept) {
+		keptCount = KeptExpiredTokenCount
+	}
+	for _, expired := range policy.Tokens.RemoveExpiredTokens(w.transaction.Summary.Floor, purgedTokensPerRevocation, keptCount) {
 		w.transaction.deleteKey(newRevokedTokenKey(expired))
 	}
 	w.putRevokedToken(token)
+}
+
+// RevokeTokensUpTo refuses the token of caller, and each token of its subject that was issued and expires no later.
+func (w PolicyWriter) RevokeTokensUpTo(caller *wire.Caller) {
+	tokens := &w.getMutableAccess().Tokens
+	cutoff := tokens.NewSubjectCutoff(caller)
+	if previous, exists := tokens.FindSubjectCutoff(caller.GetSubject()); exists {
+		tokens.RemoveSubjectCutoff(previous)
+		w.transaction.deleteKey(newRevokedTokenKey(previous))
+	}
+	w.RevokeToken(cutoff)
 }
 
 func (w PolicyWriter) putRevokedToken(token access.RevokedToken) {

@@ -60,9 +60,9 @@ func (o retireAuthorityOperation) ExecuteWrite(e *execution.Context) *apierror.E
 	e.RecordRemoval(&pb.Removal{Matched: !e.Summary.Access.IsAuthorityRetired(fingerprint)})
 	e.Policy.RetireAuthority(fingerprint)
 	if e.HasRule(migration.TrustRecordHasGenerations) {
-		next := trust.BeginGeneration(e.Summary.Trust)
-		trust.RetireAuthority(next, fingerprint)
-		trust.RetireServerKeys(next, o.GetServerKeys().GetRetirements())
+		next, keepsAll := trust.BeginGeneration(e.Summary.Trust), e.HasRule(migration.RetirementsAreKept)
+		trust.RetireAuthority(next, fingerprint, keepsAll)
+		trust.RetireServerKeys(next, o.GetServerKeys().GetRetirements(), keepsAll)
 		e.Cluster.PutTrustRecord(next)
 	}
 	return nil

@@ -6,10 +6,11 @@ import (
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/state/access"
 	"polaris.example/grantd/internal/state/execution"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/removals"
 )
 
-// MaxRevokedTokenCount limits the unexpired tokens that a caller without the admin role has revoked.
+// MaxRevokedTokenCount limits the unexpired tokens that a caller without the admin role has revoked singly.
 // Each revocation changes the policy, for which every connection is authenticated again.
 const MaxRevokedTokenCount = 64
 
@@ -31,8 +32,7 @@ func (o revokeTokenOperation) ExecuteWrite(e *execution.Context) *apierror.Error
 			return refusal
 		}
 		if policy.Tokens.CountRevokedTokens(subject, e.Summary.Floor) >= MaxRevokedTokenCount {
-			return apierror.New(apierror.LimitExceeded, "%s has reached the limit of %d revoked tokens that have not expired",
-				model.Quote(subject), MaxRevokedTokenCount)
+			return revokeEarlierTokens(e)
 		}
 	}
 	isNew := !policy.Tokens.IsTokenRevoked(o.TokenId)
@@ -40,6 +40,17 @@ func (o revokeTokenOperation) ExecuteWrite(e *execution.Context) *apierror.Error
 	if isNew {
 		e.Policy.RevokeToken(access.RevokedToken{ID: o.TokenId, Revoker: subject})
 	}
+	return nil
+}
+
+// revokeEarlierTokens executes the sign-out of a caller that has reached MaxRevokedTokenCount.
+func revokeEarlierTokens(e *execution.Context) *apierror.Error {
+	if !e.HasRule(migration.SignOutsHaveNoLimit) {
+		return apierror.New(apierror.LimitExceeded, "%s has reached the limit of %d revoked tokens that have not expired",
+			model.Quote(e.Caller.GetSubject()), MaxRevokedTokenCount)
+	}
+	e.RecordRemoval(&pb.Removal{Matched: true})
+	e.Policy.RevokeTokensUpTo(e.Caller)
 	return nil
 }
 

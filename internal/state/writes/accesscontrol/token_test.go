@@ -10,7 +10,9 @@ import (
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/state"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/statetest"
+	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/state/writes/accesscontrol"
 	"polaris.example/grantd/internal/wire"
 )
@@ -44,8 +46,8 @@ func TestCallerRevokesOnlyTheTokenThatItPresents(t *testing.T) {
 	statetest.RequireReason(t, state.CheckFormat(earlierSummary, newTokenRevocation(f, laptop)), apierror.FailedPrecondition, "format 4")
 }
 
-func TestRevokedTokensAreBoundedAndDeletedAfterTheirExpiry(t *testing.T) {
-	f := statetest.NewFixture(t)
+func TestRevokedTokensOfFormat5AreBoundedAndDeletedAfterTheirExpiry(t *testing.T) {
+	f := statetest.NewFixtureOfFormat(t, migration.Format5)
 	revokeNewToken := func(subject string, number int, reason string) {
 		caller := newTokenCaller(f, subject, number)
 		f.ExpectWriteBy(caller, newTokenRevocation(f, caller), reason)
@@ -60,5 +62,79 @@ func TestRevokedTokensAreBoundedAndDeletedAfterTheirExpiry(t *testing.T) {
 		storedCount := f.Machine.GetSummary().Access.Tokens.CountRevokedTokens("alice", model.MinTime)
 		testutil.RequireEqual(t, "the stored tokens", storedCount, accesscontrol.MaxRevokedTokenCount)
 		f.Now = f.Now.Add(2 * time.Hour)
+	}
+}
+
+func TestSignOutBeyondTheLimitRevokesTheSubjectsEarlierTokens(t *testing.T) {
+	f := statetest.NewFixture(t)
+	issueToken := func(subject string) *wire.Caller {
+		f.Now = f.Now.Add(time.Second)
+		caller := newTokenCaller(f, subject, 0)
+		caller.IssuedUnixNanos = int64(f.Now)
+		return caller
+	}
+	earlier, ofOtherSubject := issueToken("alice"), issueToken("bob")
+	revoked := []*wire.Caller{earlier}
+	for range accesscontrol.MaxRevokedTokenCount + 3 {
+		caller := issueToken("alice")
+		f.ExpectWriteBy(caller, newTokenRevocation(f, caller), statetest.Succeeded)
+		revoked = append(revoked, caller)
+	}
+	later, shortLived := issueToken("alice"), issueToken("alice")
+	shortLived.NotAfterUnixNanos = int64(f.Now.Add(time.Minute))
+	for range 2 {
+		policy := f.Machine.GetSummary().Access
+		for _, caller := range revoked {
+			statetest.RequireReason(t, policy.AuthenticateByFloor(caller, f.Now), apierror.Unauthenticated, "is revoked")
+			testutil.RequireEqual(t, "the validity", policy.IsCredentialValid(caller, f.Now), false)
+		}
+		for _, caller := range []*wire.Caller{ofOtherSubject, later, shortLived, statetest.NewCaller("alice")} {
+			statetest.RequireReason(t, policy.AuthenticateByFloor(caller, f.Now), statetest.Succeeded)
+		}
+		testutil.RequireEqual(
+			t,
+			"the stored tokens",
+			policy.Tokens.CountRevokedTokens("alice", model.MinTime),
+			accesscontrol.MaxRevokedTokenCount+1,
+		)
+		f.ReopenMachine(state.Options{})
+	}
+}
+
+func TestOnlyTheLastExpiredRevocationsAreKept(t *testing.T) {
+	f := statetest.NewFixture(t)
+	revokeTokens := func(count int) {
+		var writes []*pb.Write
+		for number := range count {
+			writes = append(writes, newTokenRevocation(f, newTokenCaller(f, "alice", number)))
+		}
+		f.ApplyEntry(f.NewEntry(statetest.NewCaller("admin"), writes...))
+	}
+	revokeTokens(tables.KeptExpiredTokenCount + 8)
+	f.Now = f.Now.Add(2 * time.Hour)
+	revokeTokens(3)
+	storedCount := f.Machine.GetSummary().Access.Tokens.CountRevokedTokens("admin", model.MinTime)
+	testutil.RequireEqual(t, "the stored tokens", storedCount, tables.KeptExpiredTokenCount+3)
+}
+
+// The provider's clock is wrong too, and the first sign-out leaves the audit log before the floor is lowered.
+func TestSignOutUnderAWrongTimeOutlastsItsAuditRecord(t *testing.T) {
+	expectedReasons := map[migration.Format]string{migration.Format5: statetest.Succeeded, migration.Format6: apierror.Unauthenticated}
+	for format, expected := range expectedReasons {
+		f := statetest.NewFixtureOfFormat(t, format)
+		f.AdvanceTime(time.Second)
+		lastCorrectTime := f.Now
+		var tokens []*wire.Caller
+		for range 2 {
+			f.SkipDays(400)
+			caller := newTokenCaller(f, "alice", 0)
+			caller.IssuedUnixNanos = int64(f.Now)
+			f.ExpectWriteBy(caller, newTokenRevocation(f, caller), statetest.Succeeded)
+			tokens = append(tokens, caller)
+		}
+		f.Now = lastCorrectTime.Add(time.Hour)
+		f.RestoreState(lastCorrectTime)
+		f.AcceptGrantsAsRecovery()
+		statetest.RequireReason(t, f.Machine.GetSummary().Access.AuthenticateByFloor(tokens[0], model.Time(tokens[0].IssuedUnixNanos)), expected)
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"polaris.example/grantd/internal/state/access"
 	"polaris.example/grantd/internal/state/execution"
 	"polaris.example/grantd/internal/state/idempotency"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/removals"
 	"polaris.example/grantd/internal/state/validation"
 )
@@ -141,7 +142,7 @@ func followsChange(operationID string, change *pb.TrustRecord_Revision) bool {
 // setNodes stores nodes, and the effect of the change on the server keys of the node called name.
 func setNodes(e *execution.Context, nodes []*pb.Node, name string, serverKeys *pb.ServerKeyChange) {
 	next := e.Cluster.NewTrustRecord(nodes)
-	trust.RetireServerKeys(next, serverKeys.GetRetirements())
+	trust.RetireServerKeys(next, serverKeys.GetRetirements(), e.HasRule(migration.RetirementsAreKept))
 	trust.AddServerKey(next, name, serverKeys.GetAddedKey())
 	e.Cluster.PutTrustRecord(next)
 }

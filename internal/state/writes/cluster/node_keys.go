@@ -35,8 +35,8 @@ func (o reportNodeKeysOperation) ExecuteWrite(e *execution.Context) *apierror.Er
 		return apierror.NewForField(apierror.FailedPrecondition, expectedGenerationField,
 			"is %d, but generation %d gave the name %q to another machine", o.ExpectedGeneration, admitted, o.Node)
 	}
-	keepsRemovals := e.Summary.HasRule(migration.PromotionKeepsAuthorityRemovals)
-	if next := trust.BeginGeneration(record); trust.ApplyReport(next, o.ReportNodeKeysRequest, keepsRemovals) {
+	keepsRemovals, keepsRetired := e.HasRule(migration.PromotionKeepsAuthorityRemovals), e.HasRule(migration.RetirementsAreKept)
+	if next := trust.BeginGeneration(record); trust.ApplyReport(next, o.ReportNodeKeysRequest, keepsRemovals, keepsRetired) {
 		e.Cluster.PutTrustRecord(next)
 	}
 	return nil

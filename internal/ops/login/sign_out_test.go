@@ -9,8 +9,7 @@ import (
 	"polaris.example/grantd/internal/base/testutil"
 )
 
-// A sign-out does not revoke an unexpired ID token that a refresh has replaced.
-func TestKnownIssueSignOutMissesTheIDTokenThatARefreshReplaced(t *testing.T) {
+func TestSignOutRevokesTheIDTokenThatARefreshReplaced(t *testing.T) {
 	provider, store := signIn(t)
 	replaced := makeRefreshDue(t, store, time.Minute)
 	provider.TokenLifetime.Store(int64(2 * time.Hour))
@@ -23,10 +22,18 @@ func TestKnownIssueSignOutMissesTheIDTokenThatARefreshReplaced(t *testing.T) {
 		return nil
 	})
 	testutil.RequireNoError(t, errors.Join(warning, err))
-	testutil.ExpectFailure(t, "is not revoked", func() error {
-		if !isRevoked[replaced.IDToken] {
-			return errors.New("the replaced ID token is not revoked")
-		}
-		return nil
-	})
+	testutil.RequireEqual(t, "the replaced ID token is revoked", isRevoked[replaced.IDToken], true)
+	testutil.RequireEqual(t, "the present ID token is revoked", isRevoked[refreshed.IDToken], true)
+}
+
+func TestSignInKeepsEveryEarlierTokenThatMayBeValid(t *testing.T) {
+	const signInCount = 40
+	stored := &record{}
+	for range signInCount {
+		next := &record{IDToken: "expired", RefreshToken: "valid"}
+		next.addReplaced(stored)
+		next.addReplaced(&record{IDToken: "expired"})
+		stored = next
+	}
+	testutil.RequireEqual(t, "the count of replaced sign-ins", len(stored.Replaced), signInCount-1)
 }
