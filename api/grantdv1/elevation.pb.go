@@ -592,8 +592,13 @@ type EntitlementAuthor struct {
 	CredentialExpiresAt      *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=credential_expires_at,json=credentialExpiresAt,proto3" json:"credential_expires_at,omitempty"`
 	CertificateSerial        string                 `protobuf:"bytes,3,opt,name=certificate_serial,json=certificateSerial,proto3" json:"certificate_serial,omitempty"`
 	AuthorityKeyFingerprints [][]byte               `protobuf:"bytes,4,rep,name=authority_key_fingerprints,json=authorityKeyFingerprints,proto3" json:"authority_key_fingerprints,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	// From format 6: how many of the last authority_key_fingerprints are above the authority at which the chain was verified.
+	AncestorCount uint32 `protobuf:"varint,5,opt,name=ancestor_count,json=ancestorCount,proto3" json:"ancestor_count,omitempty"`
+	// From format 6, for a token: its ID, and its time of issue if it has one.
+	TokenId       string                 `protobuf:"bytes,6,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
+	TokenIssuedAt *timestamppb.Timestamp `protobuf:"bytes,7,opt,name=token_issued_at,json=tokenIssuedAt,proto3" json:"token_issued_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *EntitlementAuthor) Reset() {
@@ -650,6 +655,27 @@ func (x *EntitlementAuthor) GetCertificateSerial() string {
 func (x *EntitlementAuthor) GetAuthorityKeyFingerprints() [][]byte {
 	if x != nil {
 		return x.AuthorityKeyFingerprints
+	}
+	return nil
+}
+
+func (x *EntitlementAuthor) GetAncestorCount() uint32 {
+	if x != nil {
+		return x.AncestorCount
+	}
+	return 0
+}
+
+func (x *EntitlementAuthor) GetTokenId() string {
+	if x != nil {
+		return x.TokenId
+	}
+	return ""
+}
+
+func (x *EntitlementAuthor) GetTokenIssuedAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.TokenIssuedAt
 	}
 	return nil
 }
@@ -1948,12 +1974,15 @@ const file_grantd_v1_elevation_proto_rawDesc = "" +
 	"\x06author\x18\x1b \x01(\v2\x1c.grantd.v1.EntitlementAuthorR\x06author\x12@\n" +
 	"\x0fmax_sign_in_age\x18\x1c \x01(\v2\x19.google.protobuf.DurationR\fmaxSignInAge\x12%\n" +
 	"\x0eticket_pattern\x18\x1d \x01(\tR\rticketPattern\x12\x1c\n" +
-	"\tdelegates\x18# \x03(\tR\tdelegates\"\xea\x01\n" +
+	"\tdelegates\x18# \x03(\tR\tdelegates\"\xf0\x02\n" +
 	"\x11EntitlementAuthor\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12N\n" +
 	"\x15credential_expires_at\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x13credentialExpiresAt\x12-\n" +
 	"\x12certificate_serial\x18\x03 \x01(\tR\x11certificateSerial\x12<\n" +
-	"\x1aauthority_key_fingerprints\x18\x04 \x03(\fR\x18authorityKeyFingerprints\"\xb9\v\n" +
+	"\x1aauthority_key_fingerprints\x18\x04 \x03(\fR\x18authorityKeyFingerprints\x12%\n" +
+	"\x0eancestor_count\x18\x05 \x01(\rR\rancestorCount\x12\x19\n" +
+	"\btoken_id\x18\x06 \x01(\tR\atokenId\x12B\n" +
+	"\x0ftoken_issued_at\x18\a \x01(\v2\x1a.google.protobuf.TimestampR\rtokenIssuedAt\"\xb9\v\n" +
 	"\rAccessRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x124\n" +
@@ -2147,36 +2176,37 @@ var file_grantd_v1_elevation_proto_depIdxs = []int32{
 	6,  // 6: grantd.v1.Entitlement.author:type_name -> grantd.v1.EntitlementAuthor
 	24, // 7: grantd.v1.Entitlement.max_sign_in_age:type_name -> google.protobuf.Duration
 	25, // 8: grantd.v1.EntitlementAuthor.credential_expires_at:type_name -> google.protobuf.Timestamp
-	0,  // 9: grantd.v1.AccessRequest.state:type_name -> grantd.v1.AccessRequest.State
-	24, // 10: grantd.v1.AccessRequest.ttl:type_name -> google.protobuf.Duration
-	8,  // 11: grantd.v1.AccessRequest.approvals:type_name -> grantd.v1.Review
-	8,  // 12: grantd.v1.AccessRequest.closure:type_name -> grantd.v1.Review
-	25, // 13: grantd.v1.AccessRequest.created_at:type_name -> google.protobuf.Timestamp
-	25, // 14: grantd.v1.AccessRequest.approval_deadline:type_name -> google.protobuf.Timestamp
-	25, // 15: grantd.v1.AccessRequest.expires_at:type_name -> google.protobuf.Timestamp
-	4,  // 16: grantd.v1.AccessRequest.additional_resources:type_name -> grantd.v1.ResourceAccess
-	25, // 17: grantd.v1.AccessRequest.notified_at:type_name -> google.protobuf.Timestamp
-	25, // 18: grantd.v1.AccessRequest.outcome_notified_at:type_name -> google.protobuf.Timestamp
-	25, // 19: grantd.v1.AccessRequest.membership_expires_at:type_name -> google.protobuf.Timestamp
-	25, // 20: grantd.v1.Review.time:type_name -> google.protobuf.Timestamp
-	5,  // 21: grantd.v1.CreateEntitlementRequest.entitlement:type_name -> grantd.v1.Entitlement
-	5,  // 22: grantd.v1.UpdateEntitlementRequest.entitlement:type_name -> grantd.v1.Entitlement
-	24, // 23: grantd.v1.RequestAccessRequest.ttl:type_name -> google.protobuf.Duration
-	4,  // 24: grantd.v1.RequestAccessRequest.max_access:type_name -> grantd.v1.ResourceAccess
-	1,  // 25: grantd.v1.ListEntitlementsRequest.scope:type_name -> grantd.v1.ListEntitlementsRequest.Scope
-	5,  // 26: grantd.v1.ListEntitlementsResponse.entitlements:type_name -> grantd.v1.Entitlement
-	23, // 27: grantd.v1.ListEntitlementsResponse.refusals:type_name -> grantd.v1.ListEntitlementsResponse.RefusalsEntry
-	7,  // 28: grantd.v1.GetRequestResponse.request:type_name -> grantd.v1.AccessRequest
-	2,  // 29: grantd.v1.ListRequestsRequest.scope:type_name -> grantd.v1.ListRequestsRequest.Scope
-	7,  // 30: grantd.v1.ListRequestsResponse.requests:type_name -> grantd.v1.AccessRequest
-	25, // 31: grantd.v1.WhoAmIResponse.credential_expires_at:type_name -> google.protobuf.Timestamp
-	25, // 32: grantd.v1.WhoAmIResponse.time_floor:type_name -> google.protobuf.Timestamp
-	26, // 33: grantd.v1.WhoAmIResponse.scoped_roles:type_name -> grantd.v1.RoleBinding
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	25, // 9: grantd.v1.EntitlementAuthor.token_issued_at:type_name -> google.protobuf.Timestamp
+	0,  // 10: grantd.v1.AccessRequest.state:type_name -> grantd.v1.AccessRequest.State
+	24, // 11: grantd.v1.AccessRequest.ttl:type_name -> google.protobuf.Duration
+	8,  // 12: grantd.v1.AccessRequest.approvals:type_name -> grantd.v1.Review
+	8,  // 13: grantd.v1.AccessRequest.closure:type_name -> grantd.v1.Review
+	25, // 14: grantd.v1.AccessRequest.created_at:type_name -> google.protobuf.Timestamp
+	25, // 15: grantd.v1.AccessRequest.approval_deadline:type_name -> google.protobuf.Timestamp
+	25, // 16: grantd.v1.AccessRequest.expires_at:type_name -> google.protobuf.Timestamp
+	4,  // 17: grantd.v1.AccessRequest.additional_resources:type_name -> grantd.v1.ResourceAccess
+	25, // 18: grantd.v1.AccessRequest.notified_at:type_name -> google.protobuf.Timestamp
+	25, // 19: grantd.v1.AccessRequest.outcome_notified_at:type_name -> google.protobuf.Timestamp
+	25, // 20: grantd.v1.AccessRequest.membership_expires_at:type_name -> google.protobuf.Timestamp
+	25, // 21: grantd.v1.Review.time:type_name -> google.protobuf.Timestamp
+	5,  // 22: grantd.v1.CreateEntitlementRequest.entitlement:type_name -> grantd.v1.Entitlement
+	5,  // 23: grantd.v1.UpdateEntitlementRequest.entitlement:type_name -> grantd.v1.Entitlement
+	24, // 24: grantd.v1.RequestAccessRequest.ttl:type_name -> google.protobuf.Duration
+	4,  // 25: grantd.v1.RequestAccessRequest.max_access:type_name -> grantd.v1.ResourceAccess
+	1,  // 26: grantd.v1.ListEntitlementsRequest.scope:type_name -> grantd.v1.ListEntitlementsRequest.Scope
+	5,  // 27: grantd.v1.ListEntitlementsResponse.entitlements:type_name -> grantd.v1.Entitlement
+	23, // 28: grantd.v1.ListEntitlementsResponse.refusals:type_name -> grantd.v1.ListEntitlementsResponse.RefusalsEntry
+	7,  // 29: grantd.v1.GetRequestResponse.request:type_name -> grantd.v1.AccessRequest
+	2,  // 30: grantd.v1.ListRequestsRequest.scope:type_name -> grantd.v1.ListRequestsRequest.Scope
+	7,  // 31: grantd.v1.ListRequestsResponse.requests:type_name -> grantd.v1.AccessRequest
+	25, // 32: grantd.v1.WhoAmIResponse.credential_expires_at:type_name -> google.protobuf.Timestamp
+	25, // 33: grantd.v1.WhoAmIResponse.time_floor:type_name -> google.protobuf.Timestamp
+	26, // 34: grantd.v1.WhoAmIResponse.scoped_roles:type_name -> grantd.v1.RoleBinding
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_grantd_v1_elevation_proto_init() }

@@ -39,30 +39,6 @@ func expectWronglyRefusedWrite(f *statetest.Fixture, caller *wire.Caller, write 
 	})
 }
 
-// A former member of another tenant's group renews its grant to that group, which it could no longer issue.
-func TestKnownIssueIssuerRenewsAGrantToTheGroupOfAnotherTenant(t *testing.T) {
-	const grantToGroup = `grant {group: "other.team" resource: "acme/a" actions: "read" ttl {seconds: 60}}`
-	f := statetest.NewFixture(t)
-	for _, tenant := range []string{"acme", "other"} {
-		f.RunWrite("admin", `add_role {subject: %q role: "issuer" scopes: "%[1]s/**" name_prefix: "%[1]s." max_ttl {seconds: 3600}}`, tenant)
-	}
-	f.RunWrite("admin", `create_group {group: "other.team"}`)
-	f.RunWrite("admin", `add_member {group: "other.team" subject: "acme" ttl {seconds: 3600}}`)
-	issued := f.RunWrite("acme", grantToGroup).Grant
-	f.RunWrite("admin", `remove_member {group: "other.team" subject: "acme"}`)
-	f.ExpectRefusal("acme", apierror.PermissionDenied, grantToGroup)
-	expectWronglyAcceptedWrite(f, "acme", f.ParseWrite(`renew {grant_id: %q ttl {seconds: 1800}}`, issued.GrantId))
-}
-
-// A precondition holds for a grant whose expiry is within the clock's interval, and so may have passed.
-func TestKnownIssuePreconditionHoldsForAGrantThatMayHaveExpired(t *testing.T) {
-	f := statetest.NewFixture(t)
-	required := f.IssueGrant("alice", time.Minute)
-	f.Now = model.TimeFromProto(required.ExpiresAt).Add(-statetest.IntervalWidth / 2)
-	expectWronglyAcceptedWrite(f, "admin", f.ParseWrite(`atomic_write {preconditions {grant_id: %q}
-		writes {grant {subject: "bob" resource: "db" actions: "read" ttl {seconds: 60}}}}`, required.GrantId))
-}
-
 // If the clocks stepped ahead twice before the floor is lowered, an operation ID from between the steps runs a second time.
 func TestKnownIssueOperationFromBeforeASecondClockStepRunsAgain(t *testing.T) {
 	f := statetest.NewFixture(t)

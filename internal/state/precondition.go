@@ -3,12 +3,14 @@ package state
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/state/entity"
 	"polaris.example/grantd/internal/state/execution"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/validation"
 )
 
@@ -34,14 +36,22 @@ func checkPrecondition(e *execution.Context, required *pb.Precondition) *apierro
 		if exists && !e.Grants.CanSeeGrant(e.Caller, g) {
 			return apierror.NewForField(apierror.PermissionDenied, validation.GrantIDField, "the caller may not see grant %s", id)
 		}
-		isLive = exists && e.Grants.GetRevokedIndex(id) == 0 && g.GetValidity().ExpiresAt > e.Summary.Floor
+		isLive = exists && e.Grants.GetRevokedIndex(id) == 0 && countsAsLive(e, g, required)
 		description = "grant " + id.String()
 	} else {
 		if refusal := e.Groups.RequireAdministrator(e.Caller, validation.GroupField, required.Group); refusal != nil {
 			return refusal
 		}
 		member := entity.GetMember(required)
-		isLive = len(e.Graph.ListMemberships(member, required.Group, e.Summary.GetHorizon())) > 0
+		ids := e.Graph.ListMemberships(member, required.Group, e.Summary.GetHorizon())
+		isLive = len(ids) > 0
+		if needsCertainValidity(e, required) {
+			slices.SortFunc(ids, model.ID.Compare)
+			isLive = slices.ContainsFunc(ids, func(id model.ID) bool {
+				membership, exists := e.Grants.FindMembership(id)
+				return exists && countsAsLive(e, membership, required)
+			})
+		}
 		description = fmt.Sprintf("the membership of %s in group %s", entity.QuoteGrantee(member), model.Quote(required.Group))
 	}
 	switch {
@@ -52,4 +62,17 @@ func checkPrecondition(e *execution.Context, required *pb.Precondition) *apierro
 	default:
 		return nil
 	}
+}
+
+func needsCertainValidity(e *execution.Context, required *pb.Precondition) bool {
+	return !required.Absent && e.HasRule(migration.PreconditionsNeedCertainValidity)
+}
+
+// countsAsLive takes a record that is not revoked. One that may have ended meets a precondition neither with absent nor without.
+func countsAsLive(e *execution.Context, record entity.Grant, required *pb.Precondition) bool {
+	expiresAt := record.GetValidity().ExpiresAt
+	if needsCertainValidity(e, required) && (expiresAt <= e.Interval.Latest || e.Summary.IsSuspendedByDataLoss(record.ID)) {
+		return false
+	}
+	return expiresAt > e.Summary.Floor
 }

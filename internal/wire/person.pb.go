@@ -238,8 +238,10 @@ type StoredDormancy struct {
 	RequesterEntitlementIds []string `protobuf:"bytes,7,rep,name=requester_entitlement_ids,json=requesterEntitlementIds,proto3" json:"requester_entitlement_ids,omitempty"`
 	ApproverEntitlementIds  []string `protobuf:"bytes,8,rep,name=approver_entitlement_ids,json=approverEntitlementIds,proto3" json:"approver_entitlement_ids,omitempty"`
 	IssuerEntitlementIds    []string `protobuf:"bytes,9,rep,name=issuer_entitlement_ids,json=issuerEntitlementIds,proto3" json:"issuer_entitlement_ids,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// From format 6: those that name it as a delegate.
+	DelegateEntitlementIds []string `protobuf:"bytes,10,rep,name=delegate_entitlement_ids,json=delegateEntitlementIds,proto3" json:"delegate_entitlement_ids,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *StoredDormancy) Reset() {
@@ -335,6 +337,13 @@ func (x *StoredDormancy) GetIssuerEntitlementIds() []string {
 	return nil
 }
 
+func (x *StoredDormancy) GetDelegateEntitlementIds() []string {
+	if x != nil {
+		return x.DelegateEntitlementIds
+	}
+	return nil
+}
+
 var File_grantd_wire_v1_person_proto protoreflect.FileDescriptor
 
 const file_grantd_wire_v1_person_proto_rawDesc = "" +
@@ -351,7 +360,7 @@ const file_grantd_wire_v1_person_proto_rawDesc = "" +
 	"\x10StoredDormancies\x12>\n" +
 	"\n" +
 	"dormancies\x18\x01 \x03(\v2\x1e.grantd.wire.v1.StoredDormancyR\n" +
-	"dormancies\"\xc8\x03\n" +
+	"dormancies\"\x82\x04\n" +
 	"\x0eStoredDormancy\x120\n" +
 	"\x06rights\x18\x01 \x01(\v2\x18.grantd.v1.DormantRightsR\x06rights\x12\x19\n" +
 	"\bentry_id\x18\x02 \x01(\tR\aentryId\x12 \n" +
@@ -362,7 +371,9 @@ const file_grantd_wire_v1_person_proto_rawDesc = "" +
 	"last_index\x18\x06 \x01(\x04R\tlastIndex\x12:\n" +
 	"\x19requester_entitlement_ids\x18\a \x03(\tR\x17requesterEntitlementIds\x128\n" +
 	"\x18approver_entitlement_ids\x18\b \x03(\tR\x16approverEntitlementIds\x124\n" +
-	"\x16issuer_entitlement_ids\x18\t \x03(\tR\x14issuerEntitlementIdsB&Z$polaris.example/grantd/internal/wireb\x06proto3"
+	"\x16issuer_entitlement_ids\x18\t \x03(\tR\x14issuerEntitlementIds\x128\n" +
+	"\x18delegate_entitlement_ids\x18\n" +
+	" \x03(\tR\x16delegateEntitlementIdsB&Z$polaris.example/grantd/internal/wireb\x06proto3"
 
 var (
 	file_grantd_wire_v1_person_proto_rawDescOnce sync.Once

@@ -236,6 +236,15 @@ func (m *StoredDormancy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.DelegateEntitlementIds) > 0 {
+		for iNdEx := len(m.DelegateEntitlementIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.DelegateEntitlementIds[iNdEx])
+			copy(dAtA[i:], m.DelegateEntitlementIds[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DelegateEntitlementIds[iNdEx])))
+			i--
+			dAtA[i] = 0x52
+		}
+	}
 	if len(m.IssuerEntitlementIds) > 0 {
 		for iNdEx := len(m.IssuerEntitlementIds) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.IssuerEntitlementIds[iNdEx])
@@ -439,6 +448,12 @@ func (m *StoredDormancy) SizeVT() (n int) {
 	}
 	if len(m.IssuerEntitlementIds) > 0 {
 		for _, s := range m.IssuerEntitlementIds {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.DelegateEntitlementIds) > 0 {
+		for _, s := range m.DelegateEntitlementIds {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -1139,6 +1154,38 @@ func (m *StoredDormancy) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.IssuerEntitlementIds = append(m.IssuerEntitlementIds, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DelegateEntitlementIds", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DelegateEntitlementIds = append(m.DelegateEntitlementIds, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

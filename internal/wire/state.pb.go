@@ -757,7 +757,7 @@ type StoredGrant struct {
 	// For a delegation that named action sets: its request's fields. It allows an element of actions only while they cover it.
 	RequestedActions    []string `protobuf:"bytes,27,rep,name=requested_actions,json=requestedActions,proto3" json:"requested_actions,omitempty"`
 	RequestedActionSets []string `protobuf:"bytes,28,rep,name=requested_action_sets,json=requestedActionSets,proto3" json:"requested_action_sets,omitempty"`
-	// From format 4 on, for a membership whose not_before precedes it: the floor of its creation.
+	// From format 4 on, for a membership whose not_before precedes it: the floor of its creation. From format 6, also if not_before follows it.
 	CreatedUnixNanos int64  `protobuf:"fixed64,29,opt,name=created_unix_nanos,json=createdUnixNanos,proto3" json:"created_unix_nanos,omitempty"`
 	Condition        string `protobuf:"bytes,32,opt,name=condition,proto3" json:"condition,omitempty"`
 	// For display. Checks follow parent_key.
@@ -2159,8 +2159,10 @@ type StoredRequest struct {
 	HasReplaceablePath bool `protobuf:"varint,15,opt,name=has_replaceable_path,json=hasReplaceablePath,proto3" json:"has_replaceable_path,omitempty"`
 	// From format 5, for a granted extension: the IDs, in key form, of the earlier requests of its grants with an undelivered break-glass message.
 	UnnotifiedRequestKeys [][]byte `protobuf:"bytes,16,rep,name=unnotified_request_keys,json=unnotifiedRequestKeys,proto3" json:"unnotified_request_keys,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// From format 6: what identifies the credential of the requester, and those of its groups on which the request depends.
+	RequesterCredential *Caller `protobuf:"bytes,17,opt,name=requester_credential,json=requesterCredential,proto3" json:"requester_credential,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *StoredRequest) Reset() {
@@ -2263,6 +2265,13 @@ func (x *StoredRequest) GetUnnotifiedRequestKeys() [][]byte {
 	return nil
 }
 
+func (x *StoredRequest) GetRequesterCredential() *Caller {
+	if x != nil {
+		return x.RequesterCredential
+	}
+	return nil
+}
+
 // StoredApproval is what made a subject an approver when it approved.
 type StoredApproval struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
@@ -2271,7 +2280,9 @@ type StoredApproval struct {
 	// The IDs, in key form, of the memberships that led to the approvers' stored group.
 	PathKeys [][]byte `protobuf:"bytes,3,rep,name=path_keys,json=pathKeys,proto3" json:"path_keys,omitempty"`
 	// The sequence of the approving write.
-	Sequence      uint64 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Sequence uint64 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// From format 6: as StoredRequest.requester_credential.
+	Credential    *Caller `protobuf:"bytes,5,opt,name=credential,proto3" json:"credential,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2332,6 +2343,13 @@ func (x *StoredApproval) GetSequence() uint64 {
 		return x.Sequence
 	}
 	return 0
+}
+
+func (x *StoredApproval) GetCredential() *Caller {
+	if x != nil {
+		return x.Credential
+	}
+	return nil
 }
 
 // StoredReinstatements counts the ended suspensions of a subject, from format 4 on.
@@ -3610,7 +3628,7 @@ const file_grantd_wire_v1_state_proto_rawDesc = "" +
 	"groupCount\x12(\n" +
 	"\x10action_set_count\x18\x02 \x01(\rR\x0eactionSetCount\"A\n" +
 	"\x11StoredRoleBinding\x12,\n" +
-	"\x06scopes\x18\x01 \x03(\v2\x14.grantd.v1.RoleScopeR\x06scopes\"\x8d\x04\n" +
+	"\x06scopes\x18\x01 \x03(\v2\x14.grantd.v1.RoleScopeR\x06scopes\"\xd8\x04\n" +
 	"\rStoredRequest\x122\n" +
 	"\arequest\x18\x01 \x01(\v2\x18.grantd.v1.AccessRequestR\arequest\x12)\n" +
 	"\x10requester_serial\x18\x02 \x01(\tR\x0frequesterSerial\x12)\n" +
@@ -3622,12 +3640,16 @@ const file_grantd_wire_v1_state_proto_rawDesc = "" +
 	"\x16is_retained_with_grant\x18\r \x01(\bR\x13isRetainedWithGrant\x12@\n" +
 	"\x10requester_groups\x18\x0e \x01(\v2\x15.grantd.v1.PrincipalsR\x0frequesterGroups\x120\n" +
 	"\x14has_replaceable_path\x18\x0f \x01(\bR\x12hasReplaceablePath\x126\n" +
-	"\x17unnotified_request_keys\x18\x10 \x03(\fR\x15unnotifiedRequestKeys\"\x94\x01\n" +
+	"\x17unnotified_request_keys\x18\x10 \x03(\fR\x15unnotifiedRequestKeys\x12I\n" +
+	"\x14requester_credential\x18\x11 \x01(\v2\x16.grantd.wire.v1.CallerR\x13requesterCredential\"\xcc\x01\n" +
 	"\x0eStoredApproval\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12/\n" +
 	"\x13reinstatement_count\x18\x02 \x01(\x04R\x12reinstatementCount\x12\x1b\n" +
 	"\tpath_keys\x18\x03 \x03(\fR\bpathKeys\x12\x1a\n" +
-	"\bsequence\x18\x04 \x01(\x04R\bsequence\",\n" +
+	"\bsequence\x18\x04 \x01(\x04R\bsequence\x126\n" +
+	"\n" +
+	"credential\x18\x05 \x01(\v2\x16.grantd.wire.v1.CallerR\n" +
+	"credential\",\n" +
 	"\x14StoredReinstatements\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x04R\x05count\":\n" +
 	"\x15StoredPendingRequests\x12!\n" +
@@ -3748,8 +3770,9 @@ var file_grantd_wire_v1_state_proto_goTypes = []any{
 	(*grantdv1.RoleScope)(nil),            // 46: grantd.v1.RoleScope
 	(*grantdv1.AccessRequest)(nil),        // 47: grantd.v1.AccessRequest
 	(*grantdv1.Principals)(nil),           // 48: grantd.v1.Principals
-	(*grantdv1.Error)(nil),                // 49: grantd.v1.Error
-	(*grantdv1.WriteResult)(nil),          // 50: grantd.v1.WriteResult
+	(*Caller)(nil),                        // 49: grantd.wire.v1.Caller
+	(*grantdv1.Error)(nil),                // 50: grantd.v1.Error
+	(*grantdv1.WriteResult)(nil),          // 51: grantd.v1.WriteResult
 }
 var file_grantd_wire_v1_state_proto_depIdxs = []int32{
 	1,  // 0: grantd.wire.v1.StoredProgress.audit:type_name -> grantd.wire.v1.StoredAuditChain
@@ -3774,17 +3797,19 @@ var file_grantd_wire_v1_state_proto_depIdxs = []int32{
 	47, // 19: grantd.wire.v1.StoredRequest.request:type_name -> grantd.v1.AccessRequest
 	26, // 20: grantd.wire.v1.StoredRequest.approvals:type_name -> grantd.wire.v1.StoredApproval
 	48, // 21: grantd.wire.v1.StoredRequest.requester_groups:type_name -> grantd.v1.Principals
-	49, // 22: grantd.wire.v1.StoredOutcome.error:type_name -> grantd.v1.Error
-	50, // 23: grantd.wire.v1.StoredOutcome.result:type_name -> grantd.v1.WriteResult
-	43, // 24: grantd.wire.v1.StoredQuota.limit:type_name -> grantd.v1.QuotaAmount
-	34, // 25: grantd.wire.v1.StoredQuota.usages:type_name -> grantd.wire.v1.StoredQuotaUsage
-	38, // 26: grantd.wire.v1.StoredPurge.stack:type_name -> grantd.wire.v1.StoredPurgeFrame
-	37, // 27: grantd.wire.v1.StoredPurge.deferrals:type_name -> grantd.wire.v1.StoredPurgeDeferral
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	49, // 22: grantd.wire.v1.StoredRequest.requester_credential:type_name -> grantd.wire.v1.Caller
+	49, // 23: grantd.wire.v1.StoredApproval.credential:type_name -> grantd.wire.v1.Caller
+	50, // 24: grantd.wire.v1.StoredOutcome.error:type_name -> grantd.v1.Error
+	51, // 25: grantd.wire.v1.StoredOutcome.result:type_name -> grantd.v1.WriteResult
+	43, // 26: grantd.wire.v1.StoredQuota.limit:type_name -> grantd.v1.QuotaAmount
+	34, // 27: grantd.wire.v1.StoredQuota.usages:type_name -> grantd.wire.v1.StoredQuotaUsage
+	38, // 28: grantd.wire.v1.StoredPurge.stack:type_name -> grantd.wire.v1.StoredPurgeFrame
+	37, // 29: grantd.wire.v1.StoredPurge.deferrals:type_name -> grantd.wire.v1.StoredPurgeDeferral
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_grantd_wire_v1_state_proto_init() }

@@ -34,6 +34,6 @@ A change of author that would reactivate an entitlement is refused. Adding the f
 | Authority | Verdict |
 |---|---|
 | An admin's entitlements, grants and role bindings | Unchanged. An admin can appoint another admin, so no rule here could bound it. The audit log lists what to revoke. |
-| An issuer's grants, and running elevations | Bounded by `max_ttl`. A renewal or an extension needs the authority again. |
+| An issuer's grants, and running elevations | Bounded by `max_ttl`, and the author's suspension [ends the elevations](../bugs/access-outlives-suspended-author.md). A renewal or an extension needs the authority again. |
 | A pending request or an approval through a credential group | Bounded by `approval_timeout`, and void with a revoked certificate or a suspension. |
 | Memberships that a former administrator of a group has added | Unchanged. They belong to the group, and its present administrators can list and remove them. |

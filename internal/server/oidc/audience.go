@@ -28,7 +28,8 @@ func checkRecipient(settings *config.OIDC, audience []string, claims map[string]
 	for _, name := range clientClaimNames {
 		if claim := claims[name]; claim != nil {
 			if clientID, isString := claim.(string); !isString || isUntrusted(clientID) {
-				return fmt.Errorf("its claim %q is %q, so it was issued to a client other than %q that is not in oidc.trusted_client_ids",
+				return fmt.Errorf("its claim %q is %q, so it was issued to a client other than %q that is not in oidc.trusted_client_ids "+
+					"or, for one of token_issuers, in its required_claims",
 					name, fmt.Sprint(claim), settings.ClientID)
 			}
 			namesClient = true

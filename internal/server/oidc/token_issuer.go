@@ -20,9 +20,16 @@ type claimMapper func(*config.OIDC, *gooidc.IDToken) (*wire.Caller, error)
 
 // newTokenIssuerVerifier is NewVerifier for one element of token_issuers, whose defaults are set.
 func newTokenIssuerVerifier(issuer config.TokenIssuer, logger *slog.Logger) (*Verifier, error) {
+	var requiredClientIDs []string
+	for _, name := range clientClaimNames {
+		if clientID, isRequired := issuer.RequiredClaims[name]; isRequired {
+			requiredClientIDs = append(requiredClientIDs, clientID)
+		}
+	}
 	v, err := NewVerifier(&config.OIDC{
 		Issuer: issuer.Issuer, CAFile: issuer.CAFile, MaxKeyAge: issuer.MaxKeyAge, ClientID: issuer.Audience, ConsoleClientID: issuer.Audience,
 		SubjectClaim: issuer.SubjectClaim, SubjectPrefix: issuer.SubjectPrefix, GroupsClaim: issuer.GroupsClaim,
+		TrustedClientIDs: requiredClientIDs,
 	}, logger)
 	if err != nil {
 		return nil, err

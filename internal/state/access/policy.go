@@ -2,6 +2,7 @@
 package access
 
 import (
+	"cmp"
 	"encoding/hex"
 	"slices"
 
@@ -104,21 +105,8 @@ func (p *Policy) AuthenticateForRecovery(caller *wire.Caller, floor model.Time) 
 		failure.Metadata = map[string]string{apierror.MetadataSuspendedSubject: caller.GetSubject()}
 		return failure
 	}
-	if p.IsCertificateRevoked(caller.GetCertificateSerial(), caller.GetIssuerKeyFingerprints()...) {
-		return apierror.New(apierror.Unauthenticated, "the certificate of %s with serial number %s is revoked",
-			model.Quote(caller.GetSubject()), caller.GetCertificateSerial())
-	}
-	if p.IsAnyAuthorityRetired(caller.GetIssuerKeyFingerprints()) {
-		return newRetiredAuthorityError(caller)
-	}
-	if failure := checkAuthorityListed(p.removedAuthorities, caller); failure != nil {
+	if failure := cmp.Or(checkCertificate(p, caller), checkToken(p, caller)); failure != nil {
 		return failure
-	}
-	if p.Tokens.isRevoked(caller) {
-		return newRevokedTokenError(caller)
-	}
-	if p.Tokens.precedesTokenCutoff(caller) {
-		return newTokenCutoffError(caller)
 	}
 	if model.Time(caller.GetNotAfterUnixNanos()) <= floor {
 		return NewExpiryError(caller)

@@ -29,6 +29,8 @@ type Context struct {
 	position int
 	// expansionStepCount is the entry's use of MaxExpansionStepCount.
 	expansionStepCount int
+	// deferredEffects run at the end of the current write, unless it is refused.
+	deferredEffects []func()
 	writeContext
 	// recordEventBytes is the size of the events in the last of records.
 	recordEventBytes int
@@ -86,10 +88,13 @@ func (e *Context) RunOperation(op Operation, kind *writekind.Kind, requestHash [
 	e.Outcome = &e.buffers.outcome
 	e.Change = &audited.change
 	e.IsSecurityEvent = kind.Audit == pb.WriteDeclaration_SECURITY
-	e.AdditionalParts = nil
+	e.AdditionalParts, e.deferredEffects = nil, nil
 	describeRequest(e.Change, op)
 	if refusal := op.ExecuteWrite(e); refusal != nil {
-		e.Outcome = NewFailedOutcome(refusal)
+		e.Outcome, e.deferredEffects = NewFailedOutcome(refusal), nil
+	}
+	for _, applyEffect := range e.deferredEffects {
+		applyEffect()
 	}
 	e.Outcome.RequestHash = requestHash
 	e.Outcomes.PutOutcome(e.OperationID, e.Caller.GetSubject(), e.Outcome)

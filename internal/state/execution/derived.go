@@ -38,6 +38,11 @@ func (e *Context) CheckExpansionBudget() *apierror.Error {
 // CountExpansionSteps charges stepCount to the budget of the log entry.
 func (e *Context) CountExpansionSteps(stepCount int) { e.expansionStepCount += stepCount }
 
+// DeferEffect has RunOperation call applyEffect after the current write has succeeded. A data migration defers nothing.
+func (e *Context) DeferEffect(applyEffect func()) {
+	e.deferredEffects = append(e.deferredEffects, applyEffect)
+}
+
 // RecordDerivedWrite audits as write what applyEffect does. The current write has authorized it.
 func (e *Context) RecordDerivedWrite(write *pb.Write, applyEffect func()) {
 	_, _ = e.ExecuteDerivedWrite(write, func(*Context) *apierror.Error {

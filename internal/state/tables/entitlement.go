@@ -14,12 +14,30 @@ import (
 type entitlementSet struct {
 	byID   map[model.ID]entity.Entitlement
 	byName map[string]entity.Entitlement
+	// countsByAuthor has the lowercase subjects of the authors.
+	countsByAuthor map[string]int
 }
 
 func (s entitlementSet) addEntitlement(definition *pb.Entitlement) {
 	id, _ := entity.EntitlementIDKind.ParseID(definition.GetEntitlementId())
+	s.countAuthor(s.byID[id], -1)
+	s.countAuthor(entity.Entitlement{ID: id, Entitlement: definition}, 1)
 	s.byID[id] = entity.Entitlement{ID: id, Entitlement: definition}
 	s.byName[definition.GetName()] = entity.Entitlement{ID: id, Entitlement: definition}
+}
+
+func (s entitlementSet) countAuthor(source entity.Entitlement, increment int) {
+	if source.GetIssuer() != nil {
+		author := model.LowercaseASCII(source.ResolveAuthor().Subject)
+		if s.countsByAuthor[author] += increment; s.countsByAuthor[author] == 0 {
+			delete(s.countsByAuthor, author)
+		}
+	}
+}
+
+// IsAuthorInAnyCase reports whether an entitlement has a letter case of subject as its author.
+func (s *Summary) IsAuthorInAnyCase(subject string) bool {
+	return s.entitlements.countsByAuthor[model.LowercaseASCII(subject)] > 0
 }
 
 // FindEntitlement takes an ID or a name.
@@ -33,7 +51,9 @@ func (s *Summary) FindEntitlement(reference string) (result entity.Entitlement, 
 }
 
 func (l loader) loadEntitlements() entitlementSet {
-	set := entitlementSet{byID: map[model.ID]entity.Entitlement{}, byName: map[string]entity.Entitlement{}}
+	set := entitlementSet{
+		byID: map[model.ID]entity.Entitlement{}, byName: map[string]entity.Entitlement{}, countsByAuthor: map[string]int{},
+	}
 	l.scanPrefix([]byte{keyspace.PrefixEntitlement}, func(key, value []byte) bool {
 		definition := &pb.Entitlement{}
 		isDecoded := l.decodeValue(key, value, definition)
@@ -50,7 +70,9 @@ type EntitlementWriter struct{ transaction *Transaction }
 func (w EntitlementWriter) getMutableEntitlements() entitlementSet {
 	t := w.transaction
 	if shared := t.Summary.entitlements; !t.ownsEntitlements {
-		t.Summary.entitlements = entitlementSet{byID: maps.Clone(shared.byID), byName: maps.Clone(shared.byName)}
+		t.Summary.entitlements = entitlementSet{
+			byID: maps.Clone(shared.byID), byName: maps.Clone(shared.byName), countsByAuthor: maps.Clone(shared.countsByAuthor),
+		}
 		t.ownsEntitlements = true
 		t.Meter.CountSteps(len(shared.byID))
 	}
@@ -68,6 +90,7 @@ func (s *Summary) WalkEntitlements() iter.Seq[entity.Entitlement] {
 // DeleteEntitlement removes the definition. The caller revokes its root.
 func (w EntitlementWriter) DeleteEntitlement(target entity.Entitlement) {
 	entitlements := w.getMutableEntitlements()
+	entitlements.countAuthor(entitlements.byID[target.ID], -1)
 	delete(entitlements.byID, target.ID)
 	delete(entitlements.byName, target.Name)
 	w.transaction.deleteKey(newEntitlementKey(target.Name))

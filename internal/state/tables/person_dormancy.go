@@ -17,6 +17,11 @@ type Dormancy struct {
 	NameKey string
 }
 
+// ListEntitlementIDs returns the IDs of the entitlements with a dormant appointment, once for each kind of appointment.
+func (d Dormancy) ListEntitlementIDs() []string {
+	return slices.Concat(d.RequesterEntitlementIds, d.ApproverEntitlementIds, d.IssuerEntitlementIds, d.DelegateEntitlementIds)
+}
+
 // ListUnconfirmedActivations returns the activations of user that wait for an admin, oldest first.
 func (t PersonTable) ListUnconfirmedActivations(user *pb.DirectoryEntry) []*wire.StoredActivation {
 	return t.view.GetEntryHistory(user).UnconfirmedActivations
@@ -56,8 +61,7 @@ func (t PersonTable) ListDormantRights(person *pb.Person) (all []*pb.DormantRigh
 	for _, user := range t.ListUsers(person) {
 		hasRights := map[uint64]bool{}
 		for _, dormancy := range t.ListUserDormancies(user) {
-			dormancy.Rights.EntitlementIds = entity.SortDistinct(
-				slices.Concat(dormancy.RequesterEntitlementIds, dormancy.ApproverEntitlementIds, dormancy.IssuerEntitlementIds))
+			dormancy.Rights.EntitlementIds = entity.SortDistinct(dormancy.ListEntitlementIDs())
 			all, hasRights[dormancy.Rights.Index] = append(all, dormancy.Rights), true
 		}
 		for _, activation := range t.ListUnconfirmedActivations(user) {
@@ -118,11 +122,31 @@ func (t PersonTable) omitDormantSubject(
 	entitlementID, subject string,
 	getIDs func(Dormancy) []string,
 ) *pb.Principals {
-	isDormant := func(dormancy Dormancy) bool { return entity.ContainsSorted(getIDs(dormancy), entitlementID) }
-	if slices.Contains(principals.GetSubjects(), subject) && slices.ContainsFunc(t.ListSubjectDormancies(subject), isDormant) {
+	if slices.Contains(principals.GetSubjects(), subject) && t.isAppointmentDormant(entitlementID, subject, getIDs) {
 		return &pb.Principals{Groups: principals.Groups, StoredGroups: principals.StoredGroups}
 	}
 	return principals
+}
+
+// IsDelegate reports whether the delegates of source match subject, other than by a name whose appointment is dormant.
+func (t PersonTable) IsDelegate(source entity.Entitlement, subject string) bool {
+	patterns := source.GetDelegates()
+	if slices.Contains(patterns, subject) && t.isAppointmentDormant(source.EntitlementId, subject, Dormancy.GetDelegateEntitlementIds) {
+		patterns = slices.DeleteFunc(slices.Clone(patterns), func(pattern string) bool { return pattern == subject })
+	}
+	return model.MatchesNamePattern(patterns, subject)
+}
+
+// IsAuthorDormant reports whether source, which has an issuer, was defined by an earlier holder of its author's name.
+func (t PersonTable) IsAuthorDormant(source entity.Entitlement) bool {
+	return t.view.HasRule(migration.DormancyCoversEveryAppointment) &&
+		t.isAppointmentDormant(source.EntitlementId, source.ResolveAuthor().Subject, Dormancy.GetIssuerEntitlementIds)
+}
+
+func (t PersonTable) isAppointmentDormant(entitlementID, subject string, getIDs func(Dormancy) []string) bool {
+	return slices.ContainsFunc(t.ListSubjectDormancies(subject), func(dormancy Dormancy) bool {
+		return entity.ContainsSorted(getIDs(dormancy), entitlementID)
+	})
 }
 
 // PutDormancy stores dormancy beside those that other activations have made of the same subject.
@@ -202,6 +226,8 @@ func (w PersonWriter) RecordAppointments(previous, updated entity.Entitlement) {
 		func(dormancy Dormancy) *[]string { return &dormancy.RequesterEntitlementIds })
 	recordAdditions(previous.GetApprovers().GetSubjects(), updated.GetApprovers().GetSubjects(),
 		func(dormancy Dormancy) *[]string { return &dormancy.ApproverEntitlementIds })
+	recordAdditions(entity.SortDistinct(previous.GetDelegates()), updated.GetDelegates(),
+		func(dormancy Dormancy) *[]string { return &dormancy.DelegateEntitlementIds })
 	recordAdditions([]string{previous.ResolveAuthor().GetSubject()}, []string{updated.ResolveAuthor().GetSubject()},
 		func(dormancy Dormancy) *[]string { return &dormancy.IssuerEntitlementIds })
 }

@@ -41,7 +41,7 @@ func (w RequestWriter) countReinstatement(subject string) {
 	}
 }
 
-// DropVoidApprovals removes from the pending request q, in memory, the approvals of revoked certificates,
+// DropVoidApprovals removes from the pending request q, in memory, the approvals of withdrawn certificates,
 // and those of subjects that have since been suspended or reused, or have left the approvers' stored group.
 // An approval is also void if its subject has since been linked to the requester or to an earlier approver.
 func (t RequestTable) DropVoidApprovals(q entity.Request) {
@@ -54,9 +54,8 @@ func (t RequestTable) DropVoidApprovals(q entity.Request) {
 			stored = q.Stored.Approvals[index]
 		}
 		if isDuplicate[position] || t.hasApproverLeftGroup(approval, stored) || !t.IsApprovedBy(q, approval.Subject) ||
-			policy.IsSuspendedInAnyCase(
-				approval.Subject,
-			) || policy.IsCertificateRevoked(q.Stored.ApproverSerials[position], q.Stored.IssuerKeyFingerprints...) ||
+			policy.IsSuspendedInAnyCase(approval.Subject) ||
+			t.IsCertificateWithdrawn(q, q.Stored.ApproverSerials[position], stored.GetCredential()) ||
 			t.view.GetReinstatementCount(approval.Subject) != stored.GetReinstatementCount() {
 			q.Approvals = slices.Delete(q.Approvals, position, position+1)
 			q.Stored.ApproverSerials = slices.Delete(q.Stored.ApproverSerials, position, position+1)
@@ -78,11 +77,12 @@ func (t RequestTable) hasApproverLeftGroup(approval *pb.Review, stored *wire.Sto
 		return false
 	}
 	// The present path must have been valid at the approval, or continue the one that was without a gap.
-	start, newest := present.NotBefore, slices.MaxFunc(present.Memberships, model.ID.Compare)
+	createdAt, newest := model.Time(0), slices.MaxFunc(present.Memberships, model.ID.Compare)
 	for _, id := range present.Memberships {
 		membership, _ := t.view.Grants.FindMembership(id)
-		start = max(start, model.Time(membership.CreatedUnixNanos))
+		createdAt = max(createdAt, t.getCreationTime(membership))
 	}
+	start := max(present.NotBefore, createdAt)
 	if start <= model.TimeFromProto(approval.Time) && newest.GetSequence() < stored.Sequence {
 		return false
 	}
@@ -92,8 +92,22 @@ func (t RequestTable) hasApproverLeftGroup(approval *pb.Review, stored *wire.Sto
 			return true
 		}
 		revokedIndex := t.view.Grants.GetRevokedIndex(earlier.ID)
-		return revokedIndex != 0 && (revokedIndex <= newest.GetIndex() || model.Time(earlier.Revocation.GetFloorUnixNanos()) < start)
+		revokedAt := model.Time(earlier.Revocation.GetFloorUnixNanos())
+		if t.view.HasRule(migration.GroupDeletionsKeepApprovals) {
+			// The deletion of a group records no time in its memberships, but it is not earlier than the writes that precede it.
+			revokedAt = max(revokedAt, createdAt)
+		}
+		return revokedIndex != 0 && (revokedIndex <= newest.GetIndex() || revokedAt < start)
 	})
+}
+
+// getCreationTime returns the floor at which membership was created, or 0 if that is unknown and not after its start.
+func (t RequestTable) getCreationTime(membership entity.Grant) model.Time {
+	if membership.CreatedUnixNanos == 0 && t.view.HasRule(migration.GroupDeletionsKeepApprovals) &&
+		membership.ID.GetIndex() > t.view.Summary.format6Index {
+		return membership.GetValidity().NotBefore
+	}
+	return model.Time(membership.CreatedUnixNanos)
 }
 
 // isSameName reports whether two subjects are equal or, from Format4, differ only in

@@ -2,18 +2,53 @@ package tables
 
 import (
 	"math"
+	"slices"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/state/entity"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/wire"
 )
 
-// FindPresentPath returns the longest lasting path from the requester of q to a stored group of its entitlement, at the floor.
+// FindPresentPath is MatchRequester for the present requesters of the entitlement of q.
 func (t RequestTable) FindPresentPath(q entity.Request) (_ Eligibility, exists bool) {
 	source, _ := t.view.Summary.FindEntitlement(q.EntitlementId)
-	return t.view.Groups.MatchPrincipal(&pb.Principals{StoredGroups: source.GetRequesters().GetStoredGroups()},
+	if !t.view.HasRule(migration.RequestsFollowTheirEligibility) {
+		return t.findStoredGroup(q, source.GetRequesters())
+	}
+	return t.MatchRequester(q, t.view.GetPersonTable().GetRequesters(source, q.Requester), q.Stored.RequesterGroups.GetGroups())
+}
+
+// MatchRequester returns what makes the requester of q, whose credential had groups, one of requesters at the floor: its name,
+// one of groups, or its longest lasting path to a stored group. Only the last has memberships, and can expire before MaxGrantTime.
+// groups do not count while q has a stored group among requesters, so that the access ends with the last path.
+func (t RequestTable) MatchRequester(q entity.Request, requesters *pb.Principals, groups []string) (_ Eligibility, isMatch bool) {
+	if slices.Contains(requesters.GetStoredGroups(), q.StoredGroup) {
+		groups = nil
+	}
+	if entity.IncludesCaller(requesters, &wire.Caller{Subject: q.Requester, Groups: groups}) {
+		return Eligibility{Path: model.Path{ExpiresAt: entity.MaxGrantTime}}, true
+	}
+	return t.findStoredGroup(q, requesters)
+}
+
+func (t RequestTable) findStoredGroup(q entity.Request, requesters *pb.Principals) (_ Eligibility, exists bool) {
+	return t.view.Groups.MatchPrincipal(&pb.Principals{StoredGroups: requesters.GetStoredGroups()},
 		&wire.Caller{Subject: q.Requester}, model.Interval{Earliest: t.view.Summary.Floor, Latest: t.view.Summary.Floor})
+}
+
+// CanReplacePath reports whether q has no path in the check index, so that it can move to another.
+func (t RequestTable) CanReplacePath(q entity.Request) bool {
+	return q.Stored.GetHasReplaceablePath() ||
+		t.view.HasRule(migration.RequestsFollowTheirEligibility) && q.Stored != nil && q.StoredGroup == ""
+}
+
+// MoveRequest stores q, for which CanReplacePath is true, with eligibility. The caller adds its dependencies.
+func (w RequestWriter) MoveRequest(q entity.Request, eligibility Eligibility) {
+	q.Stored.HasReplaceablePath = true
+	SetEligibility(q, eligibility)
+	w.PutRequest(q)
 }
 
 // GetEligibility returns the memberships that make the requester of q eligible.

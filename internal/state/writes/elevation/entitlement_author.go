@@ -27,6 +27,12 @@ func newAuthor(e *execution.Context, principals *pb.Principals) *pb.EntitlementA
 		author.CredentialExpiresAt = model.Time(e.Caller.GetNotAfterUnixNanos()).ToProto()
 		author.CertificateSerial = e.Caller.GetCertificateSerial()
 		author.AuthorityKeyFingerprints = e.Caller.GetIssuerKeyFingerprints()
+		if e.HasRule(migration.RecordedCredentialsAreRechecked) {
+			author.AncestorCount, author.TokenId = e.Caller.GetAncestorCount(), e.Caller.GetTokenId()
+			if issuedAt := model.Time(e.Caller.GetIssuedUnixNanos()); author.TokenId != "" && issuedAt != 0 {
+				author.TokenIssuedAt = issuedAt.ToProto()
+			}
+		}
 	}
 	return author
 }
@@ -51,6 +57,11 @@ func isApprovedByIssuers(s entity.Entitlement) bool {
 	return entity.CoversPrincipals(s.Approvers, &pb.Principals{Groups: s.Issuer.GetGroups()})
 }
 
+// isAuthorSuspended is also true while the author's name is active again, and an admin has not confirmed who holds it.
+func isAuthorSuspended(e *execution.Context, source entity.Entitlement) bool {
+	return e.Summary.Access.IsSuspendedInAnyCase(source.ResolveAuthor().Subject) || e.GetPersonTable().IsAuthorDormant(source)
+}
+
 // checkAuthorRole refuses an entitlement whose author is suspended or has lost its scope.
 func checkAuthorRole(e *execution.Context, source entity.Entitlement) *apierror.Error {
 	if source.Issuer == nil {
@@ -60,7 +71,7 @@ func checkAuthorRole(e *execution.Context, source entity.Entitlement) *apierror.
 	if !e.HasRule(migration.EntitlementsHaveAuthors) {
 		issuer.Subject = cmp.Or(source.Issuer.Subjects...)
 	}
-	if isIssuableBy(source, e.Summary.Access, issuer) && !e.Summary.Access.IsSuspendedInAnyCase(author) {
+	if isIssuableBy(source, e.Summary.Access, issuer) && !isAuthorSuspended(e, source) {
 		return nil
 	}
 	return apierror.New(apierror.FailedPrecondition,
@@ -68,14 +79,29 @@ func checkAuthorRole(e *execution.Context, source entity.Entitlement) *apierror.
 }
 
 // hasAuthorCredentialEnded is true from Format4 on if none was recorded, because nothing then shows that the author still has its group.
-func hasAuthorCredentialEnded(e *execution.Context, author *pb.EntitlementAuthor) bool {
+func hasAuthorCredentialEnded(e *execution.Context, source entity.Entitlement) bool {
+	author := source.ResolveAuthor()
 	if author.CredentialExpiresAt == nil {
 		return e.HasRule(migration.UnrecordedCredentialsHaveEnded)
 	}
 	policy := e.Summary.Access
-	return model.TimeFromProto(author.CredentialExpiresAt) <= e.Interval.Latest ||
-		policy.IsCertificateRevoked(author.CertificateSerial, author.AuthorityKeyFingerprints...) ||
-		policy.IsAnyAuthorityRetired(author.AuthorityKeyFingerprints)
+	recorded := &wire.Caller{
+		Subject: author.Subject, Groups: source.Issuer.GetGroups(), CertificateSerial: author.CertificateSerial,
+		IssuerKeyFingerprints: author.AuthorityKeyFingerprints, AncestorCount: author.AncestorCount, TokenId: author.TokenId,
+		NotAfterUnixNanos: int64(model.TimeFromProto(author.CredentialExpiresAt)),
+	}
+	if author.TokenIssuedAt != nil {
+		recorded.IssuedUnixNanos = int64(model.TimeFromProto(author.TokenIssuedAt))
+	}
+	switch {
+	case model.Time(recorded.NotAfterUnixNanos) <= e.Interval.Latest:
+		return true
+	case e.HasRule(migration.RecordedCredentialsAreRechecked):
+		return access.IsCredentialWithdrawn(policy, recorded)
+	default:
+		return policy.IsCertificateRevoked(author.CertificateSerial, author.AuthorityKeyFingerprints...) ||
+			policy.IsAnyAuthorityRetired(author.AuthorityKeyFingerprints)
+	}
 }
 
 // checkAuthorCredential refuses to grant under source unless a valid credential shows the group that holds the issuer role.
@@ -86,7 +112,7 @@ func checkAuthorCredential(e *execution.Context, source entity.Entitlement) *api
 		return nil
 	}
 	author := source.ResolveAuthor()
-	if author.Subject != e.Caller.GetSubject() && !hasAuthorCredentialEnded(e, author) {
+	if author.Subject != e.Caller.GetSubject() && !hasAuthorCredentialEnded(e, source) {
 		return nil
 	}
 	return apierror.New(apierror.FailedPrecondition,
@@ -146,7 +172,7 @@ func assignAuthor(e *execution.Context, previous, updated entity.Entitlement) *a
 // isInactive reports whether source has stopped granting with the authority of its author.
 func isInactive(e *execution.Context, source entity.Entitlement) bool {
 	return checkAuthorRole(e, source) != nil ||
-		dependsOnCredential(source, e.Summary.Access) && !isApprovedByIssuers(source) && hasAuthorCredentialEnded(e, source.ResolveAuthor())
+		dependsOnCredential(source, e.Summary.Access) && !isApprovedByIssuers(source) && hasAuthorCredentialEnded(e, source)
 }
 
 // authorizeIssuer returns the principals whose issuer role lets caller issue every part for ttl, or nil for an admin.

@@ -13,7 +13,6 @@ import (
 	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/state/writes/grants"
-	"polaris.example/grantd/internal/wire"
 )
 
 const (
@@ -28,22 +27,21 @@ const (
 // recordRequesterGroups keeps the credential groups that make the caller a requester, which a later update cannot look up.
 func recordRequesterGroups(e *execution.Context, q entity.Request, source entity.Entitlement) {
 	if e.HasRule(migration.RemovedRequestersLoseAccess) {
-		isUnlisted := func(group string) bool { return !entity.ContainsSorted(source.Requesters.GetGroups(), group) }
-		q.Stored.RequesterGroups = &pb.Principals{Groups: slices.DeleteFunc(slices.Clone(e.Caller.GetGroups()), isUnlisted)}
+		q.Stored.RequesterGroups = &pb.Principals{Groups: tables.ListCredentialGroups(e.Caller, source.Requesters)}
 	}
 }
 
-// endedRequest is an active request whose requester stays eligible only until expiresAt, which is 0 if it no longer is.
-type endedRequest struct {
+// requestChange moves an active request to eligibility, whose path expires at 0 if its requester is no longer eligible.
+type requestChange struct {
 	entity.Request
-	expiresAt model.Time
+	eligibility tables.Eligibility
 }
 
-// listRequestsOfRemovedRequesters returns the active requests under source whose requesters are not among remaining until their end.
+// listRequestsOfRemovedRequesters returns the active requests under source whose requesters are not among remaining in the same way.
 // It also returns the dependencies of those that only another stored group keeps.
 func listRequestsOfRemovedRequesters(
 	e *execution.Context, source entity.Entitlement, remaining *pb.Principals,
-) (ended []endedRequest, dependencies tables.DependencyShards, refusal *apierror.Error) {
+) (changes []requestChange, dependencies tables.DependencyShards, refusal *apierror.Error) {
 	if !e.HasRule(migration.RemovedRequestersLoseAccess) || entity.CoversPrincipals(remaining, source.Requesters) {
 		return nil, nil, nil
 	}
@@ -55,41 +53,45 @@ func listRequestsOfRemovedRequesters(
 		}
 		examinedCount += 1 + len(remaining.GetStoredGroups())/groupsPerRequest
 		e.CountExpansionSteps(1)
-		newPath, isRemaining := matchRemainingRequester(e, q, remaining)
-		if !isRemaining || len(newPath.Memberships) > 0 && newPath.ExpiresAt < model.TimeFromProto(q.ExpiresAt) {
-			ended = append(ended, endedRequest{q, newPath.ExpiresAt})
+		eligibility, isChanged := matchRemainingRequester(e, q, source, remaining)
+		if isChanged {
+			changes, endedBytes = append(changes, requestChange{q, eligibility}), endedBytes+q.SizeVT()
 		}
-		if !isRemaining || len(newPath.Memberships) > 0 {
-			endedBytes += q.SizeVT()
-		}
-		if examinedCount > maxExaminedRequestCount || endedBytes > maxEndedRequestBytes || !e.AddDependencies(dependencies, q, newPath) {
+		if examinedCount > maxExaminedRequestCount || endedBytes > maxEndedRequestBytes ||
+			!e.AddDependencies(dependencies, q, eligibility.Path) {
 			return nil, nil, apierror.NewForField(apierror.LimitExceeded, "entitlement.requesters",
 				"the removal would examine more than %d active requests, or end or move to another group more than about %d bytes of them; "+
 					"remove fewer requesters at a time, or revoke the entitlement and create another",
 				maxExaminedRequestCount, maxEndedRequestBytes)
 		}
 	}
-	return ended, dependencies, nil
+	return changes, dependencies, nil
 }
 
 // walkAffectedRequests yields, once each, the requests of the removed subjects or, if a group is removed, all under source.
 func walkAffectedRequests(e *execution.Context, source entity.Entitlement, remaining *pb.Principals) iter.Seq[entity.Request] {
 	previous := source.Requesters
+	if !entity.CoversPrincipals(remaining, &pb.Principals{Groups: previous.GetGroups(), StoredGroups: previous.GetStoredGroups()}) {
+		return walkActiveRequests(e, source)
+	}
 	return func(yield func(entity.Request) bool) {
-		if entity.CoversPrincipals(remaining, &pb.Principals{Groups: previous.GetGroups(), StoredGroups: previous.GetStoredGroups()}) {
-			removed := slices.DeleteFunc(slices.Clone(previous.GetSubjects()), func(subject string) bool {
-				return entity.ContainsSorted(remaining.GetSubjects(), subject)
-			})
-			for _, id := range e.ListUnexpiredIDs(keyspace.NewListings(keyspace.ListingByRequester, removed)...) {
-				if q, exists := e.Requests.FindRequest(id); exists && !yield(q) {
-					return
-				}
+		removed := slices.DeleteFunc(slices.Clone(previous.GetSubjects()), func(subject string) bool {
+			return entity.ContainsSorted(remaining.GetSubjects(), subject)
+		})
+		for _, id := range e.ListUnexpiredIDs(keyspace.NewListings(keyspace.ListingByRequester, removed)...) {
+			if q, exists := e.Requests.FindRequest(id); exists && !yield(q) {
+				return
 			}
-			return
 		}
+	}
+}
+
+// walkActiveRequests yields the active requests under source, in the order of their grants.
+func walkActiveRequests(e *execution.Context, source entity.Entitlement) iter.Seq[entity.Request] {
+	return func(yield func(entity.Request) bool) {
 		for _, id := range e.ListUnexpiredIDs(keyspace.NewListing(keyspace.ListingByParent, source.ID.String())) {
 			if g, exists := e.Grants.FindGrant(id); exists {
-				if q, exists := e.Requests.FindRequestOfGrant(g); exists && q.ParseGrantID() == id && !yield(q) {
+				if q, exists := e.Requests.FindRequestOfGrant(g); exists && q.ParseGrantID() == id && q.State == pb.AccessRequest_ACTIVE && !yield(q) {
 					return
 				}
 			}
@@ -97,32 +99,51 @@ func walkAffectedRequests(e *execution.Context, source entity.Entitlement, remai
 	}
 }
 
-// matchRemainingRequester returns a path if q remains only through a stored group on which it does not depend.
+// matchRemainingRequester reports whether q ends, or moves from its present stored group or to one.
 // Unless the path of q is replaceable, the new one must last as long as q.
 // A request from before Format4, whose credential groups are unknown, is assumed to have had all of them.
-func matchRemainingRequester(e *execution.Context, q entity.Request, remaining *pb.Principals) (newPath model.Path, isRemaining bool) {
-	requester := &wire.Caller{Subject: q.Requester, Groups: remaining.GetGroups()}
+func matchRemainingRequester(
+	e *execution.Context, q entity.Request, source entity.Entitlement, remaining *pb.Principals,
+) (_ tables.Eligibility, isChanged bool) {
+	groups := remaining.GetGroups()
 	if q.Stored.RequesterGroups != nil {
-		requester.Groups = q.Stored.RequesterGroups.Groups
+		groups = q.Stored.RequesterGroups.Groups
 	}
-	if entity.IncludesCaller(remaining, requester) || slices.Contains(remaining.GetStoredGroups(), q.StoredGroup) {
-		return model.Path{}, true
+	// A name that this update adds is not dormant.
+	if e.HasRule(migration.DormancyCoversEveryAppointment) && entity.ContainsSorted(source.Requesters.GetSubjects(), q.Requester) {
+		updated := &pb.Entitlement{EntitlementId: source.EntitlementId, Requesters: remaining}
+		remaining = e.GetPersonTable().GetRequesters(entity.Entitlement{ID: source.ID, Entitlement: updated}, q.Requester)
 	}
-	match, isMatch := e.Groups.MatchPrincipal(remaining, requester, model.Interval{Earliest: e.Summary.Floor, Latest: e.Summary.Floor})
-	if !isMatch || !q.Stored.HasReplaceablePath && match.Path.ExpiresAt < model.TimeFromProto(q.ExpiresAt) {
-		return model.Path{}, false
+	if slices.Contains(remaining.GetStoredGroups(), q.StoredGroup) {
+		return tables.Eligibility{}, false
 	}
-	return match.Path, true
+	match, isMatch := e.Requests.MatchRequester(q, remaining, groups)
+	switch {
+	case isMatch && match.Group == "":
+		return match, q.StoredGroup != "" && q.Stored.HasReplaceablePath && e.HasRule(migration.RequestsFollowTheirEligibility)
+	case !isMatch, !e.Requests.CanReplacePath(q) && match.Path.ExpiresAt < model.TimeFromProto(q.ExpiresAt):
+		return tables.Eligibility{}, true
+	default:
+		return match, true
+	}
 }
 
-func endRequests(e *execution.Context, requests []endedRequest) {
-	for _, q := range requests {
-		if q.expiresAt != 0 {
-			grants.ShortenRequest(e, q.Request, q.expiresAt)
+func applyRequestChanges(e *execution.Context, changes []requestChange) {
+	for _, change := range changes {
+		q, expiresAt := change.Request, change.eligibility.Path.ExpiresAt
+		if expiresAt == 0 {
+			revokeRequest(e, q, requesterRemovalReason)
 			continue
 		}
-		revoked, _ := e.Grants.FindGrant(q.ParseGrantID())
-		request := &pb.RevokeRequest{GrantId: q.GrantId, Reason: requesterRemovalReason}
-		e.RecordDerivedWrite(&pb.Write{Operation: &pb.Write_Revoke{Revoke: request}}, func() { grants.RevokeGrant(e, revoked) })
+		if e.HasRule(migration.RequestsFollowTheirEligibility) && e.Requests.CanReplacePath(q) {
+			e.Requests.MoveRequest(q, change.eligibility)
+		}
+		grants.ShortenRequest(e, q, expiresAt)
 	}
+}
+
+// revokeRequest ends the grants of the active request q by a derived write.
+func revokeRequest(e *execution.Context, q entity.Request, reason string) {
+	revoked, _ := e.Grants.FindGrant(q.ParseGrantID())
+	grants.RecordRevocation(e, revoked, reason)
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/base/testutil"
@@ -155,5 +156,6 @@ func TestUpdateKeepsNoAccessBeyondTheEndOfTheRemainingMembership(t *testing.T) {
 	f.RunWrite("admin", `add_member {group: "sre" subject: "alice" ttl {seconds: 10}}`)
 	f.ExpectWrite("alice", f.NewRequest("docs"), statetest.Succeeded)
 	f.ExpectWrite("admin", f.NewUpdate(present, func(e *pb.Entitlement) { e.Requesters.Subjects = nil }), statetest.Succeeded)
-	f.ExpectCheck("alice", "docs/a", pb.Reason_REVOKED)
+	f.AdvanceTime(11 * time.Second)
+	f.ExpectCheck("alice", "docs/a", pb.Reason_EXPIRED)
 }

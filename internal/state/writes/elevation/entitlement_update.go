@@ -12,6 +12,7 @@ import (
 	"polaris.example/grantd/internal/state/execution"
 	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/validation"
+	"polaris.example/grantd/internal/state/writes/grants"
 )
 
 type updateEntitlementOperation struct{ *pb.UpdateEntitlementRequest }
@@ -40,7 +41,14 @@ func (o updateEntitlementOperation) FindFormat3Feature() string {
 	return ""
 }
 
-// ExecuteWrite does not touch the root, so the only running access that it changes is that of the requesters whom it removes.
+func (o updateEntitlementOperation) FindFormat6Feature() string {
+	if author := o.Entitlement.Author; author.GetAncestorCount() != 0 || author.GetTokenId() != "" || author.GetTokenIssuedAt() != nil {
+		return "the token or ancestor_count of entitlement.author"
+	}
+	return ""
+}
+
+// ExecuteWrite does not touch the root, so the only running access that it changes is that of the requesters and delegates whom it removes.
 func (o updateEntitlementOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
 	e.Change.Resource = o.Entitlement.Resource
 	previous, refusal := findEntitlementAsIssuer(e, o.Entitlement.EntitlementId, access.UpdateEntitlement)
@@ -57,11 +65,18 @@ func (o updateEntitlementOperation) ExecuteWrite(e *execution.Context) *apierror
 	if refusal := assignAuthor(e, previous, updated); refusal != nil {
 		return refusal
 	}
-	ended, dependencies, refusal := listRequestsOfRemovedRequesters(e, previous, updated.Requesters)
+	changed, dependencies, refusal := listRequestsOfRemovedRequesters(e, previous, updated.Requesters)
 	if refusal != nil {
 		return refusal
 	}
-	endRequests(e, ended)
+	delegations, refusal := listDelegationsToRemovedDelegates(e, previous, updated)
+	if refusal != nil {
+		return refusal
+	}
+	for _, delegation := range delegations {
+		grants.RecordRevocation(e, delegation, delegateRemovalReason)
+	}
+	applyRequestChanges(e, changed)
 	e.Grants.PutDependencies(dependencies)
 	updated.Creator, updated.Updater = previous.Creator, e.Caller.GetSubject()
 	updated.Revision = previous.Revision + 1

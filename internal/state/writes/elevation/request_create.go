@@ -129,6 +129,7 @@ func (o requestAccessOperation) ExecuteWrite(e *execution.Context) *apierror.Err
 	}
 	q := o.newRequest(e, source, earlier, o.selectParts(e, allowed, earlier))
 	q.Stored.HasReplaceablePath = requester.Group != "" && e.HasRule(migration.AccessEndsWithLastPath)
+	q.Stored.RequesterCredential = e.Requests.NewRecordedCredential(e.Caller, requesters, requester)
 	tables.SetEligibility(q, requester)
 	e.DescribeBundle(q.ToChange(), q)
 	if o.Extend {

@@ -132,6 +132,7 @@ func (o approveRequestOperation) ExecuteWrite(e *execution.Context) *apierror.Er
 		q.Stored.Approvals = append(q.Stored.Approvals, &wire.StoredApproval{
 			Subject: approval.Subject, ReinstatementCount: e.GetReinstatementCount(approval.Subject),
 			PathKeys: entity.EncodeIDs(approver.Path.Memberships), Sequence: e.NewGrantID().GetSequence(),
+			Credential: e.Requests.NewRecordedCredential(e.Caller, approvers, approver),
 		})
 	}
 	recordIssuers(e, q)
@@ -164,6 +165,9 @@ func checkApprovable(e *execution.Context, q entity.Request) *apierror.Error {
 		return newRefusal("request %s was made with the certificate %s, which is revoked", q.RequestId, q.Stored.RequesterSerial)
 	case e.Summary.Access.IsAnyAuthorityRetired(q.Stored.IssuerKeyFingerprints):
 		return newRefusal("request %s was made or approved with a certificate whose authority is retired; request again", q.RequestId)
+	case e.Requests.IsCertificateWithdrawn(q, q.Stored.RequesterSerial, q.Stored.RequesterCredential):
+		return newRefusal("request %s was made with a certificate whose authority is removed, "+
+			"or may no longer name its subject or group; request again", q.RequestId)
 	}
 	return nil
 }

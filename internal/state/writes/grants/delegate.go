@@ -96,8 +96,16 @@ func checkApprovedDelegate(e *execution.Context, parent entity.Grant, subject, g
 		return nil
 	}
 	source, _ := e.Summary.FindEntitlement(entity.EntitlementIDKind.FormatID(entity.ParseOptionalID(parent.ParentKey)))
-	if group == "" && model.MatchesNamePattern(source.GetDelegates(), subject) {
+	if group == "" && e.GetPersonTable().IsDelegate(source, subject) {
 		return nil
+	}
+	if group == "" && slices.Contains(source.GetDelegates(), subject) {
+		return newWideningError(
+			"subject",
+			`entitlement %q names an earlier holder of %s as a delegate; an admin must run "grantd person confirm"`,
+			source.Name,
+			model.Quote(subject),
+		)
 	}
 	return newWideningError("subject", "%s is not among the delegates %s of entitlement %q",
 		entity.QuoteGrantee(entity.JoinGrantee(subject, group)), model.Quote(strings.Join(source.GetDelegates(), ", ")), source.GetName())

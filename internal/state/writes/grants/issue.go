@@ -97,12 +97,7 @@ func storeGrant(e *execution.Context, created entity.Grant) {
 
 // checkGrantee refuses a subject that is suspended or spells a group, a group that does not exist, and a grantee with too many shapes.
 func checkGrantee(e *execution.Context, request grantRequest, maxShapeCount int) *apierror.Error {
-	if group := request.GetGroup(); group != "" && group != model.EveryoneGroup {
-		if refusal := e.Groups.CheckGroupUse(e.Caller, validation.GroupField, group); refusal != nil {
-			return refusal
-		}
-	}
-	if refusal := e.Groups.AuthorizeCondition(e.Caller, conditionField, request.GetCondition()); refusal != nil {
+	if refusal := checkGroupReferences(e, request.GetGroup(), request.GetCondition()); refusal != nil {
 		return refusal
 	}
 	if subject := request.GetSubject(); e.Summary.Access.IsSuspendedInAnyCase(subject) {
@@ -112,6 +107,16 @@ func checkGrantee(e *execution.Context, request grantRequest, maxShapeCount int)
 	pattern := e.ParsePattern(request.GetResource())
 	return cmp.Or(e.CheckSubjectIsNoGroup("subject", request.GetSubject(), "group (--group)"),
 		e.Grants.CheckShape(grantee, pattern, maxShapeCount), e.Grants.CheckIssuerShape(e.Caller, grantee, pattern))
+}
+
+// checkGroupReferences refuses a grantee group, or a condition with required groups, that the caller may not use. Both can be empty.
+func checkGroupReferences(e *execution.Context, group, condition string) *apierror.Error {
+	if group != "" && group != model.EveryoneGroup {
+		if refusal := e.Groups.CheckGroupUse(e.Caller, validation.GroupField, group); refusal != nil {
+			return refusal
+		}
+	}
+	return e.Groups.AuthorizeCondition(e.Caller, conditionField, condition)
 }
 
 type grantOperation struct{ *pb.GrantRequest }

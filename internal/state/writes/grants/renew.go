@@ -53,6 +53,11 @@ func (o renewOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
 	if refusal = cmp.Or(o.checkLive(e, target), refusal, o.checkEnd(e, target, period.ExpiresAt)); refusal != nil {
 		return refusal
 	}
+	if _, group := target.SplitGrantee(); target.MemberOf == "" && e.HasRule(migration.RenewalsAuthorizeGroups) {
+		if refusal := checkGroupReferences(e, group, target.Condition); refusal != nil {
+			return refusal
+		}
+	}
 	e.HasNoEffect = period.ExpiresAt == previous.ExpiresAt
 	if !e.HasNoEffect || e.HasRule(migration.IdleRenewalsAreCharged) {
 		quotas, refusal := quota.ChargeRenewal(e, target, period.ExpiresAt, o.GetReason())

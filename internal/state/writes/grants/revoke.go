@@ -63,6 +63,12 @@ func RevokeGrant(e *execution.Context, target entity.Grant) {
 	}
 }
 
+// RecordRevocation is RevokeGrant as a derived write with reason.
+func RecordRevocation(e *execution.Context, target entity.Grant, reason string) {
+	request := &pb.RevokeRequest{GrantId: target.ID.String(), Reason: reason}
+	e.RecordDerivedWrite(&pb.Write{Operation: &pb.Write_Revoke{Revoke: request}}, func() { RevokeGrant(e, target) })
+}
+
 // RevokeDependents accompanies the removal of target, and ends the requested access that depends on it and has no other path.
 // It can use up the positions of the log entry, so the write must not take an ID after it.
 func RevokeDependents(e *execution.Context, target tables.DependencyTarget) {
@@ -82,54 +88,24 @@ func RevokeDependents(e *execution.Context, target tables.DependencyTarget) {
 			continue
 		}
 		if q, _ := e.Requests.FindRequestOfGrant(dependent); !replacePath(e, shards, q) {
-			request := &pb.RevokeRequest{GrantId: id.String(), Reason: "no longer in the group that made it a requester of the entitlement"}
-			e.RecordDerivedWrite(&pb.Write{Operation: &pb.Write_Revoke{Revoke: request}}, func() { RevokeGrant(e, dependent) })
+			RecordRevocation(e, dependent, "no longer in the group that made it a requester of the entitlement")
 		}
 	}
 	e.Grants.PutDependencies(shards)
 }
 
-// replacePath moves q to the longest lasting of its remaining paths, if it has a replaceable one.
+// replacePath moves q to what still makes its requester eligible, if its path is replaceable.
 func replacePath(e *execution.Context, shards tables.DependencyShards, q entity.Request) (isReplaced bool) {
-	if !q.Stored.GetHasReplaceablePath() {
+	if !e.Requests.CanReplacePath(q) {
 		return false
 	}
 	present, _ := e.Requests.FindPresentPath(q)
 	if present.Path.ExpiresAt <= e.Summary.Floor || !e.AddDependencies(shards, q, present.Path) {
 		return false
 	}
-	tables.SetEligibility(q, present)
-	e.Requests.PutRequest(q)
+	e.Requests.MoveRequest(q, present)
 	ShortenRequest(e, q, present.Path.ExpiresAt)
 	return true
-}
-
-// ShortenRequest ends the grants of q at expiresAt by a derived write, if it has grants that end later. expiresAt is after the floor.
-// It revokes grants that can be delegated.
-func ShortenRequest(e *execution.Context, q entity.Request, expiresAt model.Time) {
-	if q.GrantId == "" || model.TimeFromProto(q.ExpiresAt) <= expiresAt {
-		return
-	}
-	if first, _ := e.Grants.FindGrant(q.ParseGrantID()); first.DelegationDepth > 0 {
-		// A delegation would outlast the shortened grant, and one write cannot visit all delegations.
-		request := &pb.RevokeRequest{GrantId: q.GrantId, Reason: "can be delegated, and outlasts the last membership that makes it a requester"}
-		e.RecordDerivedWrite(&pb.Write{Operation: &pb.Write_Revoke{Revoke: request}}, func() { RevokeGrant(e, first) })
-		return
-	}
-	q.ExpiresAt = expiresAt.ToProto()
-	e.Requests.PutRequest(q)
-	request := &pb.RenewRequest{
-		GrantId: q.GrantId, ExpiresAt: q.ExpiresAt, Reason: "shortened to the last membership that makes it a requester of the entitlement",
-	}
-	e.RecordDerivedWrite(&pb.Write{Operation: &pb.Write_Renew{Renew: request}}, func() {
-		e.IsSecurityEvent, e.AdditionalParts = true, q.AdditionalResources
-		for _, id := range q.ListGrantIDs() {
-			g, _ := e.Grants.FindGrant(id) // The grants of an active request exist.
-			if e.Grants.ShortenGrant(g, expiresAt); id == q.ParseGrantID() {
-				g.FillChange(e.Change, pb.Change_GRANT_SHORTENED)
-			}
-		}
-	})
 }
 
 type revokeSubjectOperation struct{ *pb.RevokeSubjectRequest }

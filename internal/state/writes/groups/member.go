@@ -94,7 +94,8 @@ func NewMembership(e *execution.Context, request *pb.AddMemberRequest, issuer st
 
 // AddMembership stores created, and makes it the result and the audited change of the current write.
 func AddMembership(e *execution.Context, created entity.Grant) {
-	if e.HasRule(migration.VoidApprovalsStayVoid) && created.GetValidity().NotBefore < e.Summary.Floor {
+	if notBefore := created.GetValidity().NotBefore; e.HasRule(migration.VoidApprovalsStayVoid) && notBefore < e.Summary.Floor ||
+		e.HasRule(migration.GroupDeletionsKeepApprovals) && notBefore > e.Summary.Floor {
 		created.CreatedUnixNanos = int64(e.Summary.Floor)
 	}
 	e.Grants.AddRecord(created)

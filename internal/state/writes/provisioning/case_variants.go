@@ -137,6 +137,9 @@ func (v caseVariants) listReusedSubjects(e *execution.Context) []string {
 		addVariants(source.GetRequesters().GetSubjects()...)
 		addVariants(source.GetApprovers().GetSubjects()...)
 		addVariants(source.ResolveAuthor().GetSubject())
+		if e.HasRule(migration.DormancyCoversEveryAppointment) {
+			addVariants(source.Delegates...)
+		}
 	}
 	named = entity.SortDistinct(named)
 	return entity.SortDistinct(slices.Concat(v.subjects, named[:min(len(named), maxEntitlementSpellingCount)]))

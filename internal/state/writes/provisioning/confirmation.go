@@ -235,7 +235,7 @@ func separateNewHire(e *execution.Context, user *pb.DirectoryEntry) {
 
 // listDormantAppointments returns those of dormancy that the entitlements still have.
 func listDormantAppointments(e *execution.Context, dormancy tables.Dormancy) (appointments []appointment) {
-	if len(dormancy.RequesterEntitlementIds)+len(dormancy.ApproverEntitlementIds)+len(dormancy.IssuerEntitlementIds) == 0 {
+	if len(dormancy.ListEntitlementIDs()) == 0 {
 		return nil
 	}
 	name := listNames(e, []string{dormancy.Rights.Subject})[0]
@@ -244,10 +244,11 @@ func listDormantAppointments(e *execution.Context, dormancy tables.Dormancy) (ap
 	}
 	for _, subject := range append([]string{name.subject}, name.variants.listReusedSubjects(e)...) {
 		for _, source := range listEntitlementsOfSubject(e, subject) {
-			dormant := findAppointment(source, subject)
+			dormant := findAppointment(e, source, subject)
 			dormant.isRequester = dormant.isRequester && entity.ContainsSorted(dormancy.RequesterEntitlementIds, source.EntitlementId)
 			dormant.isApprover = dormant.isApprover && entity.ContainsSorted(dormancy.ApproverEntitlementIds, source.EntitlementId)
 			dormant.isIssuer = dormant.isIssuer && entity.ContainsSorted(dormancy.IssuerEntitlementIds, source.EntitlementId)
+			dormant.isDelegate = dormant.isDelegate && entity.ContainsSorted(dormancy.DelegateEntitlementIds, source.EntitlementId)
 			if dormant.hasRight() {
 				appointments = append(appointments, dormant)
 			}

@@ -55,10 +55,11 @@ func addDormantAppointments(e *execution.Context, dormancy tables.Dormancy, subj
 				*ids = slices.Insert(*ids, index, source.EntitlementId)
 			}
 		}
-		present := findAppointment(source, subject)
+		present := findAppointment(e, source, subject)
 		addID(&dormancy.RequesterEntitlementIds, present.isRequester)
 		addID(&dormancy.ApproverEntitlementIds, present.isApprover)
 		addID(&dormancy.IssuerEntitlementIds, present.isIssuer)
+		addID(&dormancy.DelegateEntitlementIds, present.isDelegate)
 	}
 }
 

@@ -44,7 +44,7 @@ func resetSubject(e *execution.Context, subject string, userIDDigest []byte) {
 	people.DeleteTokenIDs(subject)
 	removeRoles(e, subject)
 	for _, source := range listEntitlementsOfSubject(e, subject) {
-		removeFromEntitlement(e, findAppointment(source, subject), source)
+		removeFromEntitlement(e, findAppointment(e, source, subject), source)
 	}
 	clearQuotaLimit(e, subject)
 }
@@ -134,25 +134,28 @@ func removeRoles(e *execution.Context, subject string) {
 
 // appointment is the ways in which one entitlement names subject.
 type appointment struct {
-	entitlementID, subject            string
-	isRequester, isApprover, isIssuer bool
+	entitlementID, subject                        string
+	isRequester, isApprover, isIssuer, isDelegate bool
 }
 
-func findAppointment(source entity.Entitlement, subject string) appointment {
+func findAppointment(e *execution.Context, source entity.Entitlement, subject string) appointment {
 	return appointment{
 		entitlementID: source.EntitlementId, subject: subject, isIssuer: source.IsIssuedBy(subject),
 		isRequester: entity.ContainsSorted(source.GetRequesters().GetSubjects(), subject),
 		isApprover:  entity.ContainsSorted(source.GetApprovers().GetSubjects(), subject),
+		isDelegate:  e.HasRule(migration.DormancyCoversEveryAppointment) && slices.Contains(source.Delegates, subject),
 	}
 }
 
-func (a appointment) hasRight() bool { return a.isRequester || a.isApprover || a.isIssuer }
+func (a appointment) hasRight() bool {
+	return a.isRequester || a.isApprover || a.isIssuer || a.isDelegate
+}
 
-// listEntitlementsOfSubject returns, in creation order, those that name subject as a requester, an approver or their issuer.
+// listEntitlementsOfSubject returns, in creation order, those that name subject as a requester, an approver, a delegate or their issuer.
 func listEntitlementsOfSubject(e *execution.Context, subject string) (matches []entity.Entitlement) {
 	e.CountExpansionSteps(e.Summary.GetEntitlementCount() / entitlementsPerStep)
 	for candidate := range e.Summary.WalkEntitlements() {
-		if findAppointment(candidate, subject).hasRight() {
+		if findAppointment(e, candidate, subject).hasRight() {
 			matches = append(matches, candidate)
 		}
 	}
@@ -163,10 +166,7 @@ func listEntitlementsOfSubject(e *execution.Context, subject string) (matches []
 func removeFromEntitlement(e *execution.Context, removed appointment, source entity.Entitlement) {
 	e.CountExpansionSteps(1)
 	if removed.isIssuer {
-		request := &pb.RevokeEntitlementRequest{Entitlement: source.Name, Reason: reuseReason}
-		e.RecordDerivedWrite(&pb.Write{Operation: &pb.Write_RevokeEntitlement{RevokeEntitlement: request}}, func() {
-			elevation.RevokeEntitlement(e, source)
-		})
+		elevation.RecordEntitlementRevocation(e, source, reuseReason)
 		return
 	}
 	narrowed := proto.CloneOf(source.Entitlement)
@@ -177,6 +177,7 @@ func removeFromEntitlement(e *execution.Context, removed appointment, source ent
 	}
 	removePrincipal(narrowed.Requesters, removed.isRequester)
 	removePrincipal(narrowed.Approvers, removed.isApprover)
+	narrowed.Delegates = slices.DeleteFunc(narrowed.Delegates, func(name string) bool { return removed.isDelegate && name == removed.subject })
 	narrowed.Revision++
 	narrowed.NarrowedRevision = narrowed.Revision
 	request := &pb.UpdateEntitlementRequest{Entitlement: narrowed, Reason: reuseReason}

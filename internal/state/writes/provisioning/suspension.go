@@ -127,6 +127,7 @@ func suspendSubject(e *execution.Context, request *pb.SuspensionRequest, isByPro
 
 func endGrantsAndRequests(e *execution.Context, subject, reason string) {
 	grants.RevokeSubject(e, subject)
+	elevation.EndAccessUnderAuthor(e, subject)
 	pending := e.Requests.ListPendingRequests(subject)
 	e.RecordRemoval(&pb.Removal{Matched: len(pending) > 0, RequestCount: uint32(len(pending))})
 	for _, q := range pending {
