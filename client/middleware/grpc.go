@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	"polaris.example/grantd/client"
@@ -28,7 +29,7 @@ func NewUnaryInterceptor(checker Checker, mapCall GRPCMapping) grpc.UnaryServerI
 			return nil, refusal
 		}
 		defer cancel()
-		response, err := handler(ctx, request)
+		response, err := handler(guardedCallContext{ctx}, request)
 		if refusal := findRefusal(ctx); refusal != nil {
 			return nil, refusal
 		}
@@ -46,14 +47,19 @@ func NewStreamInterceptor(checker Checker, mapCall GRPCMapping) grpc.StreamServe
 			return refusal
 		}
 		defer cancel()
-		checked := &checkedStream{ServerStream: stream, ctx: ctx, checker: checker, query: query}
+		checked := &checkedStream{ServerStream: stream, ctx: guardedCallContext{ctx}, checker: checker, query: query}
 		err = handler(service, checked)
 		// A handler that stops early without an error must not make a truncated stream look complete.
-		if refusal := cmp.Or(findRefusal(ctx), checked.refusal.Load()); refusal != nil {
+		if refusal := checked.findRefusal(); refusal != nil {
 			return refusal
 		}
 		return err
 	}
+}
+
+type transferResult struct {
+	err        error
+	panicValue any
 }
 
 type checkedStream struct {
@@ -67,26 +73,67 @@ type checkedStream struct {
 
 func (s *checkedStream) Context() context.Context { return s.ctx }
 
+func (s *checkedStream) findRefusal() *client.Error {
+	return cmp.Or(findRefusal(s.ctx), s.refusal.Load())
+}
+
+func (s *checkedStream) SetHeader(header metadata.MD) error {
+	if refusal := s.findRefusal(); refusal != nil {
+		return refusal
+	}
+	return s.ServerStream.SetHeader(header)
+}
+
+func (s *checkedStream) SendHeader(header metadata.MD) error {
+	if refusal := s.findRefusal(); refusal != nil {
+		return refusal
+	}
+	return s.ServerStream.SendHeader(header)
+}
+
+func (s *checkedStream) SetTrailer(trailer metadata.MD) {
+	if s.findRefusal() == nil {
+		s.ServerStream.SetTrailer(trailer)
+	}
+}
+
+// SendMsg returns when the session ends, also while flow control blocks it.
+// After an error, message must not be changed: a send stays pending until the handler returns.
 func (s *checkedStream) SendMsg(message any) error {
 	if err := s.repeatCheck(); err != nil {
 		return err
 	}
-	return s.ServerStream.SendMsg(message)
+	return s.transferInSession(s.ServerStream.SendMsg, message)
 }
 
 // RecvMsg checks after the message has arrived, because the wait for it is unbounded.
 // After an error, message must not be used: a receive stays pending until the handler returns.
 func (s *checkedStream) RecvMsg(message any) error {
-	received := make(chan error, 1)
+	if err := s.transferInSession(s.ServerStream.RecvMsg, message); err != nil {
+		return err
+	}
+	return s.repeatCheck()
+}
+
+// transferInSession returns the result of transfer, or an error as soon as the session has ended.
+func (s *checkedStream) transferInSession(transfer func(message any) error, message any) error {
+	results := make(chan transferResult, 1)
 	if s.ctx.Err() == nil {
-		go func() { received <- s.ServerStream.RecvMsg(message) }()
+		go func() {
+			var result transferResult
+			defer func() {
+				result.panicValue = recover()
+				results <- result
+			}()
+			result.err = transfer(message)
+		}()
 	}
 	select {
-	case err := <-received:
-		if err != nil {
-			return err
+	case result := <-results:
+		if result.panicValue != nil {
+			panic(result.panicValue) // The service's own recovery covers only the handler's goroutine.
 		}
-		return s.repeatCheck()
+		return result.err
 	case <-s.ctx.Done():
 		if refusal := findRefusal(s.ctx); refusal != nil {
 			return refusal

@@ -2,6 +2,7 @@ package middleware
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -87,15 +88,32 @@ func (r *guardedResponse) closeConnection() error {
 	return connection.Close()
 }
 
-func (r *guardedResponse) runIfAllowed(action func() error) error {
+// checkAccess aborts the response and returns the refusal, if the session has lost its access.
+func (r *guardedResponse) checkAccess() error {
 	if refusal := findRefusal(r.session); refusal != nil {
 		r.abortIfRefused()
 		return refusal
 	}
-	return action()
+	return nil
+}
+
+// runIfAllowed also checks after action, which no deadline interrupts if the writer offers none.
+func (r *guardedResponse) runIfAllowed(action func() error) error {
+	if err := r.checkAccess(); err != nil {
+		return err
+	}
+	err := action()
+	return cmp.Or(r.checkAccess(), err)
 }
 
 func (r *guardedResponse) Unwrap() http.ResponseWriter { return r.ResponseWriter }
+
+// WriteHeader ignores a header that follows the end of the access, because an HTTP/1.0 connection would still deliver it.
+func (r *guardedResponse) WriteHeader(statusCode int) {
+	if r.checkAccess() == nil {
+		r.ResponseWriter.WriteHeader(statusCode)
+	}
+}
 
 func (r *guardedResponse) Write(data []byte) (size int, err error) {
 	const maxChunkSize = 256 << 10
@@ -180,8 +198,7 @@ type guardedBody struct {
 // Read checks after the data has arrived, because the wait for it is unbounded.
 func (b guardedBody) Read(buffer []byte) (int, error) {
 	size, err := b.ReadCloser.Read(buffer)
-	if refusal := findRefusal(b.response.session); refusal != nil {
-		b.response.abortIfRefused()
+	if refusal := b.response.checkAccess(); refusal != nil {
 		return 0, refusal
 	}
 	return size, err
