@@ -55,6 +55,8 @@ func TestPackages(t *testing.T) {
 			t.Run("a batch is repeated after a temporary error", f.testTemporaryErrorInBatch)
 			t.Run("a broken server is unavailable", f.testBrokenServer)
 			t.Run("the test server has callers and time", f.testTestServer)
+			t.Run("a minted ID is replaceable", f.testMintedIDIsReplaceable)
+			t.Run("a response ends with its access", f.testResponseEndsWithItsAccess)
 			t.Run("the middleware protects the service", f.testMiddleware)
 		})
 	}
@@ -192,6 +194,9 @@ func (f *fixture) testMiddleware(t *testing.T) {
 	harness.RequireNoError(t, f.cluster.Kill(t.Context(), f.name))
 	harness.StartAgent(t, f.cluster, f.name, "c")
 	requireStatus("été", header, http.StatusOK)
+	f.grantStream(t, time.Hour)
+	stream := f.openStream(t)
 	harness.RequireNoError(t, f.cluster.Kill(t.Context(), f.name))
 	requireStatus("été", header, http.StatusServiceUnavailable)
+	requireBrokenStream(t, stream, "without the agent")
 }

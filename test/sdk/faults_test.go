@@ -14,8 +14,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/google/uuid"
+
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/agent"
+	"polaris.example/grantd/internal/base/operationid"
 	"polaris.example/grantd/internal/base/testutil"
 )
 
@@ -88,6 +91,14 @@ func (f *fixture) testUnknownOutcome(t *testing.T) {
 	}
 	f.sdk.requireResult(t, "batch_write", batch, nil)
 	f.requireGrantCount(t, 2)
+}
+
+// After a data loss, the cluster runs a revoke with another ID while it refuses the rest of that batch, which then cannot be repeated.
+func (f *fixture) testMintedIDIsReplaceable(t *testing.T) {
+	sdk := f.newFaultyClient(t, withholdReply)
+	sdk.TimeoutSeconds = 1
+	id := sdk.requireError(t, "grant", newGrantRequest(t, "a"), "OutcomeUnknown", "OUTCOME_UNKNOWN").OperationIDs[0]
+	testutil.RequireEqual(t, "whether "+id+" is replaceable", operationid.IsReplaceable(uuid.MustParse(id)), true)
 }
 
 func (f *fixture) testAmbiguousIDIsKept(t *testing.T) {

@@ -28,7 +28,7 @@ type language struct {
 	name string
 	// installScript builds the package in the directory source, and installs it into the working directory.
 	installScript string
-	// unitTestScript may be empty. It gets the URL of a test server in GRANTD_TEST_URL.
+	// unitTestScript gets the URL of a test server in GRANTD_TEST_URL.
 	unitTestScript                   string
 	serviceCommand, benchmarkCommand []string
 }
@@ -64,6 +64,7 @@ var languages = []language{
 			(cd source/sdk/java && MAVEN_OPTS=-XX:TieredStopAtLevel=1 mvn --batch-mode --quiet --settings settings-debian.xml package)
 			cp source/sdk/java/target/grantd-*.jar grantd.jar
 			javac -Xlint:all,-serial,-path,-classfile -Werror -d . -cp ` + javaClassPath + ` source/sdk/java/src/conformance/*.java`,
+		unitTestScript: "java -cp " + javaClassPath + " ClientTest",
 		serviceCommand: []string{"java", "-cp", javaClassPath, "Service"}, benchmarkCommand: []string{"java", "-cp", javaClassPath, "Benchmark"},
 	},
 }

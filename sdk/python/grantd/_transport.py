@@ -27,6 +27,16 @@ def encode_time(value: object) -> str:
 encode_json = json.JSONEncoder(default=encode_time, separators=(",", ":"), allow_nan=False).encode
 
 
+def is_idle(pooled: socket.socket) -> bool:
+    """Returns False if the server has closed pooled. A write that was sent on it would have an unknown outcome."""
+    pooled.setblocking(False)
+    try:
+        pooled.recv(1)
+    except OSError as error:
+        return isinstance(error, BlockingIOError)
+    return False
+
+
 class Transport:
     """Sends single attempts over a pool of HTTP connections."""
 
@@ -52,6 +62,8 @@ class Transport:
         except IndexError:
             connection = http.client.HTTPConnection("localhost")
         try:
+            if connection.sock and not is_idle(connection.sock):
+                connection.close()
             timeout = max(deadline - time.monotonic(), 0.001)
             connection.sock = connection.sock or self._open_socket(timeout)
             connection.sock.settimeout(timeout)

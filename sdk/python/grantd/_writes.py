@@ -10,6 +10,8 @@ from grantd.messages import BatchWriteResponse
 UNIX_EPOCH = datetime.fromtimestamp(0, UTC)
 # One correction by cluster_time can be followed by one by min_operation_time.
 MAX_CORRECTION_COUNT = 2
+# An ID with these last digits tells the cluster that its caller replaces it if its timestamp is refused.
+REPLACEABLE_SUFFIX = "4e57"
 
 
 def new_operation_id(timestamp: datetime | None = None) -> str:
@@ -39,7 +41,7 @@ class WriteCall:
 
     def _mint_ids(self, timestamp: datetime | None) -> None:
         for operation in self._minted_operations:
-            operation["operation_id"] = new_operation_id(timestamp)
+            operation["operation_id"] = new_operation_id(timestamp)[: -len(REPLACEABLE_SUFFIX)] + REPLACEABLE_SUFFIX
 
     def raise_for_batch(self, response: BatchWriteResponse) -> None:
         """Raises an error for the whole batch unless each result is final."""

@@ -1,27 +1,24 @@
 """Middleware for ASGI applications on asyncio, such as those of Starlette, FastAPI and Django."""
 
 import asyncio
-import logging
-from collections.abc import Awaitable, Callable, Collection, MutableMapping
+import time
+from collections.abc import Awaitable, Callable, Collection
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from http import HTTPStatus
-from typing import Any
 
-from grantd import Client, DeniedError, GrantdError
-from grantd.messages import CheckRequest
+from grantd import Client, GrantdError
+from grantd._asgi_response import App, GuardedResponse, Receive, Scope, Send, get_status
+from grantd._session import wait_for_end
+from grantd.messages import CheckRequest, CheckResponse
 
 __all__ = ["GrantdMiddleware", "Scope"]
 
-Scope = MutableMapping[str, Any]
-Receive = Callable[[], Awaitable[MutableMapping[str, Any]]]
-Send = Callable[[MutableMapping[str, Any]], Awaitable[None]]
-
 MAX_CONCURRENT_CHECK_COUNT = 64
-logger = logging.getLogger("grantd")
 
 
 class GrantdMiddleware:
-    """Passes an HTTP request or a WebSocket handshake to app only if its check allows.
+    """Passes an HTTP request or a WebSocket handshake to app only if its check allows, and cancels app when that access ends.
 
     get_check returns the check of a request, or None if its user is not authenticated. A request whose path
     equals one of public_paths needs no check. app finds the CheckResponse in scope["grantd.decision"].
@@ -29,7 +26,7 @@ class GrantdMiddleware:
 
     def __init__(
         self,
-        app: Callable[[Scope, Receive, Send], Awaitable[None]],
+        app: App,
         client: Client,
         get_check: Callable[[Scope], CheckRequest | None],
         public_paths: Collection[str] = (),
@@ -40,29 +37,26 @@ class GrantdMiddleware:
         self._executor = ThreadPoolExecutor(MAX_CONCURRENT_CHECK_COUNT, "grantd")
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
-        is_public = scope["type"] == "lifespan" or scope["path"] in self._public_paths
-        status = HTTPStatus.OK if is_public else await self._authorize_request(scope)
-        if status == HTTPStatus.OK:
+        if scope["type"] == "lifespan" or self._is_public(scope):
             await self._app(scope, receive, send)
-        elif scope["type"] == "websocket":
-            await send({"type": "websocket.close"})
-        else:
-            await send({"type": "http.response.start", "status": status.value, "headers": [(b"content-type", b"text/plain")]})
-            await send({"type": "http.response.body", "body": status.phrase.encode()})
-
-    async def _authorize_request(self, scope: Scope) -> HTTPStatus:
-        check = self._get_check(scope)
+            return
+        check, response = self._get_check(scope), GuardedResponse(scope, receive, send)
         if check is None:
-            return HTTPStatus.UNAUTHORIZED
+            await response.refuse_request(HTTPStatus.UNAUTHORIZED)
+            return
+        sent_at = time.monotonic()
         try:
-            decision = asyncio.wrap_future(self._executor.submit(lambda: self._client.require_access(**check)))
             # During an outage, checks queue for the threads, and the client's own timeout starts only after that.
-            scope["grantd.decision"] = await asyncio.wait_for(decision, 2 * self._client.check_timeout)
-        except DeniedError:
-            return HTTPStatus.FORBIDDEN
+            decision = scope["grantd.decision"] = await asyncio.wait_for(self._require_access(check), 2 * self._client.check_timeout)
         except (GrantdError, TimeoutError) as error:
-            if isinstance(error, GrantdError) and error.code == "INVALID_ARGUMENT":
-                return HTTPStatus.FORBIDDEN
-            logger.warning("grantd cannot decide: %s", str(error) or "the check has timed out")
-            return HTTPStatus.SERVICE_UNAVAILABLE
-        return HTTPStatus.OK
+            await response.refuse_request(get_status(error))
+            return
+        await response.run_app(self._app, partial(wait_for_end, partial(self._require_access, check), decision, sent_at))
+
+    def _is_public(self, scope: Scope) -> bool:
+        path, root_path = scope["path"], scope.get("root_path", "").rstrip("/")
+        # Some servers put root_path before the path, and the application's routes do not have it.
+        return path in self._public_paths or (path.startswith(root_path + "/") and path.removeprefix(root_path) in self._public_paths)
+
+    def _require_access(self, check: CheckRequest) -> Awaitable[CheckResponse]:
+        return asyncio.wrap_future(self._executor.submit(lambda: self._client.require_access(**check)))

@@ -2,13 +2,13 @@
 
 import asyncio
 import sys
-from collections.abc import Iterator
+from collections.abc import AsyncIterator, Iterator
 
 import uvicorn
 from starlette.applications import Starlette
 from starlette.datastructures import Headers
 from starlette.requests import Request
-from starlette.responses import JSONResponse, PlainTextResponse, Response
+from starlette.responses import JSONResponse, PlainTextResponse, Response, StreamingResponse
 from starlette.routing import Route
 
 import grantd
@@ -23,6 +23,15 @@ def get_check(scope: Scope) -> CheckRequest | None:
 
 def read_report(request: Request) -> Response:
     return PlainTextResponse(request.scope["grantd.decision"]["grant_id"])
+
+
+def stream_report(_: Request) -> Response:
+    async def generate_lines() -> AsyncIterator[str]:
+        while True:
+            yield "line\n"
+            await asyncio.sleep(0.02)
+
+    return StreamingResponse(generate_lines())
 
 
 async def call_method(request: Request) -> Response:
@@ -41,6 +50,11 @@ async def call_method(request: Request) -> Response:
             return JSONResponse({"error": type(error).__name__.removesuffix("Error"), "reason": error.reason})
 
 
-app = Starlette(routes=[Route("/call", call_method, methods=["POST"]), Route("/reports/{name:path}", read_report)])
+routes = [
+    Route("/call", call_method, methods=["POST"]),
+    Route("/reports/stream", stream_report),
+    Route("/reports/{name:path}", read_report),
+]
+app = Starlette(routes=routes)
 app.add_middleware(GrantdMiddleware, client=grantd.Client(sys.argv[2]), get_check=get_check, public_paths=["/call"])
 uvicorn.run(app, host="127.0.0.1", port=int(sys.argv[1]), log_level="warning")

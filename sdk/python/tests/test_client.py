@@ -3,6 +3,9 @@
 import asyncio
 import os
 import pickle
+import socket
+import tempfile
+import threading
 import unittest
 from collections.abc import MutableMapping
 from datetime import UTC, datetime, timedelta
@@ -10,7 +13,7 @@ from typing import Any
 from unittest.mock import AsyncMock
 
 import grantd
-from grantd.asgi import GrantdMiddleware
+from grantd.asgi import GrantdMiddleware, Scope
 from grantd.messages import CheckRequest
 
 ALLOWED_CHECK: CheckRequest = {"subject": "user:python", "action": "read", "resource": "a"}
@@ -52,3 +55,75 @@ class ClientTest(unittest.TestCase):
         asyncio.run(GrantdMiddleware(app, self.client, lambda _: DENIED_CHECK)(scope, AsyncMock(), send))
         app.assert_not_called()
         send.assert_awaited_once_with({"type": "websocket.close"})
+
+    def test_refused_websocket_gets_its_status(self) -> None:
+        unreachable = grantd.Client("/absent/http.sock", check_timeout=0.01)
+        for middleware, status in (
+            (GrantdMiddleware(AsyncMock(), self.client, lambda _: None), 401),
+            (GrantdMiddleware(AsyncMock(), self.client, lambda _: DENIED_CHECK), 403),
+            (GrantdMiddleware(AsyncMock(), unreachable, lambda _: ALLOWED_CHECK), 503),
+        ):
+            send = AsyncMock()
+            asyncio.run(middleware({"type": "websocket", "path": "/", "extensions": {"websocket.http.response": {}}}, AsyncMock(), send))
+            start = send.await_args_list[0].args[0]
+            self.assertEqual((start["type"], start["status"]), ("websocket.http.response.start", status))
+
+    def test_public_path_follows_the_root_path(self) -> None:
+        for root_path, path, is_public in (
+            ("/api", "/api/healthz", True),
+            ("/api", "/healthz", True),
+            ("/api/", "/api/healthz", True),
+            ("", "/api/healthz", False),
+            ("/api", "/api/a/healthz", False),
+            ("/api/h", "/api/healthz", False),
+        ):
+            app = AsyncMock()
+            middleware = GrantdMiddleware(app, self.client, lambda _: None, ["/healthz", "ealthz"])
+            asyncio.run(middleware({"type": "http", "path": path, "root_path": root_path}, AsyncMock(), AsyncMock()))
+            self.assertEqual(app.called, is_public, (root_path, path))
+
+    def run_revoked_app(self, scope_type: str, first_message: dict[str, Any] | None, wait_seconds: float = 60) -> list[Any]:
+        """Returns the messages of a request whose app revokes its own grant, and then waits."""
+        check: CheckRequest = {**ALLOWED_CHECK, "subject": self.id()}
+        self.client.grant(subject=self.id(), actions=["read"], resource="a", ttl=timedelta(hours=1))
+
+        async def app(scope: Scope, _: Any, send: Any) -> None:
+            if first_message:
+                await send(first_message)
+            await asyncio.to_thread(self.client.revoke, grant_id=scope["grantd.decision"]["grant_id"])
+            await asyncio.sleep(wait_seconds)
+            self.has_app_finished = True
+
+        self.has_app_finished, send = False, AsyncMock()
+        asyncio.run(GrantdMiddleware(app, self.client, lambda _: check)({"type": scope_type, "path": "/"}, AsyncMock(), send))
+        return [call.args[0] for call in send.await_args_list]
+
+    def test_revoke_cancels_the_app(self) -> None:
+        self.assertEqual(self.run_revoked_app("http", None)[0]["status"], 403)
+        self.assertFalse(self.has_app_finished)
+        self.assertEqual(self.run_revoked_app("websocket", {"type": "websocket.accept"})[1:], [{"type": "websocket.close", "code": 1008}])
+        with self.assertRaises(ConnectionAbortedError):
+            self.run_revoked_app("http", {"type": "http.response.start", "status": 200})
+
+    def test_revoke_leaves_work_after_the_response(self) -> None:
+        self.assertEqual(len(self.run_revoked_app("http", {"type": "http.response.body"}, wait_seconds=1.5)), 1)
+        self.assertTrue(self.has_app_finished)
+
+    def test_write_is_not_sent_on_a_closed_connection(self) -> None:
+        address = self.enterContext(tempfile.TemporaryDirectory()) + "/s"
+        client = self.enterContext(grantd.Client(address, call_timeout=0.1, check_timeout=60))
+        with socket.create_server(address, family=socket.AF_UNIX) as server:
+
+            def answer_check() -> None:
+                with server.accept()[0] as connection, connection.makefile("rb") as stream:
+                    while stream.read(1) not in (b"}", b""):
+                        continue
+                    connection.sendall(b"HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\n{}")
+
+            thread = threading.Thread(target=answer_check)
+            thread.start()
+            client.check(**ALLOWED_CHECK)
+            thread.join()
+        with self.assertRaises(grantd.UnavailableError) as caught:
+            client.revoke_subject(subject="user:python")
+        self.assertEqual(caught.exception.reason, "UNREACHABLE")

@@ -1,16 +1,62 @@
+import type { ServerResponse } from "node:http";
 import type { Client } from "./client.js";
 import { DeniedError, GrantdError } from "./errors.js";
-import type { CheckRequest } from "./messages.js";
+import type { CheckRequest, CheckResponse } from "./messages.js";
+import { Session } from "./session.js";
 
 /** The part of Express's Response that the middleware uses, so that the package does not depend on Express. */
-interface ExpressResponse {
+interface ExpressResponse extends Pick<ServerResponse, "headersSent" | "writableFinished" | "req"> {
   locals: Record<string, unknown>;
   sendStatus(status: number): unknown;
+  once(event: "close", listener: () => void): unknown;
+}
+
+/** Returns the status for the failure of a check, and logs one that is not the user's fault. */
+function getStatus(error: GrantdError): number {
+  if (error instanceof DeniedError || error.code === "INVALID_ARGUMENT") {
+    return 403;
+  }
+  console.warn("grantd cannot decide:", error.message);
+  return 503;
+}
+
+/** Another middleware can have answered during the check, for example after a timeout. A second response would throw. */
+function refuseRequest(response: ExpressResponse, status: number): void {
+  if (!response.headersSent) {
+    response.sendStatus(status);
+  }
+}
+
+/** Sends no status, because the handler's own response would then throw. Its writes to a destroyed socket do not. */
+function abortResponse({ req: { socket, httpVersion } }: ExpressResponse): void {
+  try {
+    // In HTTP/1.0, a normal close ends a complete body.
+    httpVersion === "1.0" ? socket.resetAndDestroy() : socket.destroy();
+  } catch {
+    socket.destroy(); // Only plain TCP has a reset.
+  }
+}
+
+function guardResponse(response: ExpressResponse, client: Client, check: CheckRequest, decision: CheckResponse, sentAt: number): void {
+  const { socket } = response.req;
+  if (response.writableFinished || socket.destroyed) {
+    return;
+  }
+  const session = new Session(client, check, () => abortResponse(response));
+  const stopChecks = () => {
+    session.stopChecks();
+    socket.off("close", stopChecks);
+  };
+  // The response of a pipelined request or of a WebSocket has no socket of its own, and is not closed with the request's.
+  socket.once("close", stopChecks);
+  response.once("close", stopChecks);
+  session.acceptAllow(decision, sentAt);
 }
 
 /**
- * Returns Express middleware that passes a request on only if its check allows. getCheck returns the check of
- * a request, or undefined if its user is not authenticated. Handlers find the CheckResponse in response.locals.grantdDecision.
+ * Returns Express middleware that passes a request on only if its check allows, and closes its connection when that access ends.
+ * getCheck returns the check of a request, or undefined if its user is not authenticated. Handlers find the CheckResponse in
+ * response.locals.grantdDecision.
  */
 export function createMiddleware<Request>(
   client: Client,
@@ -20,16 +66,16 @@ export function createMiddleware<Request>(
     try {
       const check = await getCheck(request);
       if (!check) {
-        response.sendStatus(401);
+        refuseRequest(response, 401);
         return;
       }
-      response.locals.grantdDecision = await client.requireAccess(check);
+      const sentAt = performance.now();
+      const decision = await client.requireAccess(check);
+      response.locals.grantdDecision = decision;
+      guardResponse(response, client, check, decision, sentAt);
     } catch (error) {
-      if (error instanceof DeniedError || (error instanceof GrantdError && error.code === "INVALID_ARGUMENT")) {
-        response.sendStatus(403);
-      } else if (error instanceof GrantdError) {
-        console.warn("grantd cannot decide:", error.message);
-        response.sendStatus(503);
+      if (error instanceof GrantdError) {
+        refuseRequest(response, getStatus(error));
       } else {
         // Express continues with the request if the argument is undefined or "route".
         next(error instanceof Error ? error : new Error("getCheck has failed", { cause: error }));

@@ -4,6 +4,8 @@ import type { BatchWriteRequest, BatchWriteResponse } from "./messages.js";
 
 /** One correction by cluster_time can be followed by one by min_operation_time. */
 const maxCorrectionCount = 2;
+/** An ID with these last digits tells the cluster that its caller replaces it if its timestamp is refused. */
+const replaceableSuffix = "4e57";
 
 /** Returns a UUIDv7. A write mints its own, so this is needed only to store an ID for a retry after the caller has crashed. */
 export function newOperationId(timestamp = new Date()): string {
@@ -37,7 +39,7 @@ export class WriteCall {
 
   #mintIds(timestamp: Date): void {
     for (const operation of this.#mintedOperations) {
-      operation.operation_id = newOperationId(timestamp);
+      operation.operation_id = newOperationId(timestamp).slice(0, -replaceableSuffix.length) + replaceableSuffix;
     }
   }
 

@@ -1,8 +1,11 @@
 // Tests of values that cannot reach the SDK through the JSON of service.ts. GRANTD_TEST_URL names a test server.
 
 import assert from "node:assert/strict";
+import { once } from "node:events";
+import type { AddressInfo } from "node:net";
 import { test } from "node:test";
-import { Client } from "grantd";
+import express from "express";
+import { Client, createMiddleware } from "grantd";
 
 test("a value without a JSON form is rejected instead of omitted", async () => {
   const client = new Client(process.env.GRANTD_TEST_URL ?? "");
@@ -13,5 +16,24 @@ test("a value without a JSON form is rejected instead of omitted", async () => {
     await assert.rejects(client.check({ ...query, context: { risk } }), TypeError);
   }
   assert.equal((await client.check({ ...query, context: { at: new Date(), risk: 9 } })).reason, "NO_GRANT");
+  client.close();
+});
+
+// Express 4 ignores the promise of a middleware, so Node.js exits if that rejects.
+test("a refusal after another middleware's response does not reject", async () => {
+  const client = new Client(process.env.GRANTD_TEST_URL ?? "");
+  const results: Promise<void>[] = [];
+  const app = express().use((request, response, next) => {
+    for (const check of [undefined, { subject: "user:late", action: "read", resource: "late" }]) {
+      results.push(createMiddleware(client, () => check)(request, response, next));
+    }
+    response.sendStatus(504);
+  });
+  const server = app.listen(0, "127.0.0.1");
+  await once(server, "listening");
+  const response = await fetch(`http://127.0.0.1:${(server.address() as AddressInfo).port}`);
+  assert.equal(response.status, 504);
+  assert.deepEqual(await Promise.all(results), [undefined, undefined]);
+  server.close().closeAllConnections();
   client.close();
 });

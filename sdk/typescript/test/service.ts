@@ -11,6 +11,11 @@ const requireReader = createMiddleware(new Client(address), (request: express.Re
   return subject === undefined ? undefined : { subject, action: "read", resource: decodeURIComponent(request.path.slice(1)) };
 });
 
+app.get("/reports/stream", requireReader, (_request, response) => {
+  const timer = setInterval(() => response.write("line\n"), 20);
+  response.once("close", () => clearInterval(timer));
+});
+
 app.get("/reports/*name", requireReader, (_request, response) => {
   response.send(response.locals.grantdDecision.grant_id);
 });

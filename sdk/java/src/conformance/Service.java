@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.apache.catalina.Context;
 import org.apache.catalina.LifecycleException;
@@ -69,6 +70,11 @@ public final class Service extends HttpServlet {
 
   @Override
   protected void doGet(HttpServletRequest request, HttpServletResponse response) throws IOException {
+    while (request.getServletPath().equals("/reports/stream")) {
+      response.getOutputStream().println("line");
+      response.flushBuffer();
+      LockSupport.parkNanos(Duration.ofMillis(20).toNanos());
+    }
     response.getWriter().write(((CheckResponse) request.getAttribute(GrantdFilter.DECISION_ATTRIBUTE)).getGrantId());
   }
 

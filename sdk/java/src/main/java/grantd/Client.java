@@ -118,7 +118,7 @@ public final class Client extends Methods implements AutoCloseable {
 
   @Override
   <T> Stream<T> iteratePages(String path, Message firstRequest, Class<T> pageType) {
-    JsonObject request = Message.GSON.toJsonTree(firstRequest).getAsJsonObject();
+    JsonObject request = Message.convertRequest(firstRequest);
     return Stream.iterate(callMethod(path, CallKind.READ, request, JsonObject.class), Objects::nonNull, page -> {
       String pageToken = page.get("next_page_token").getAsString();
       request.addProperty("page_token", pageToken);

@@ -42,7 +42,8 @@ final class Connection implements Closeable {
         ? SocketChannel.open().setOption(StandardSocketOptions.TCP_NODELAY, true)
         : SocketChannel.open(StandardProtocolFamily.UNIX);
     channel.configureBlocking(false);
-    channel.connect(address);
+    // A name is resolved for each connection, because its address can change.
+    channel.connect(address instanceof InetSocketAddress host ? new InetSocketAddress(host.getHostString(), host.getPort()) : address);
     while (!channel.finishConnect()) {
       waitUntilReady(SelectionKey.OP_CONNECT);
     }
@@ -80,6 +81,15 @@ final class Connection implements Closeable {
 
   boolean isReusable() {
     return isReusable && !input.hasRemaining();
+  }
+
+  /** Returns false if the server has closed this open connection. */
+  boolean isIdle() {
+    try {
+      return channel.read(ByteBuffer.allocate(1)) == 0;
+    } catch (IOException exception) {
+      return false;
+    }
   }
 
   private String readLine() throws IOException {

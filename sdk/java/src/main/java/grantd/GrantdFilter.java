@@ -11,7 +11,7 @@ import jakarta.servlet.http.HttpServletResponse;
 import java.io.IOException;
 import java.util.function.Function;
 
-/** A servlet filter that passes a request on only if its check allows. */
+/** A servlet filter that passes a request on only if its check allows, and fails its reads and writes when that access ends. */
 public final class GrantdFilter implements Filter {
   /** The name of the request attribute in which a servlet finds the CheckResponse. */
   public static final String DECISION_ATTRIBUTE = "grantd.decision";
@@ -29,28 +29,47 @@ public final class GrantdFilter implements Filter {
 
   @Override
   public void doFilter(ServletRequest request, ServletResponse response, FilterChain chain) throws IOException, ServletException {
-    int status = authorizeRequest((HttpServletRequest) request);
-    if (status == HttpServletResponse.SC_OK) {
-      chain.doFilter(request, response);
-    } else {
-      ((HttpServletResponse) response).sendError(status);
+    filterRequest((HttpServletRequest) request, (HttpServletResponse) response, chain);
+  }
+
+  private void filterRequest(HttpServletRequest request, HttpServletResponse response, FilterChain chain)
+      throws IOException, ServletException {
+    CheckRequest check = getCheck.apply(request);
+    if (check == null) {
+      response.sendError(HttpServletResponse.SC_UNAUTHORIZED);
+      return;
+    }
+    Session session;
+    try {
+      session = new Session(client, check);
+    } catch (GrantdException exception) {
+      response.sendError(getStatus(exception));
+      return;
+    }
+    request.setAttribute(DECISION_ATTRIBUTE, session.firstDecision);
+    try {
+      GuardedResponse guardedResponse = new GuardedResponse(response, session);
+      chain.doFilter(new GuardedRequest(request, guardedResponse, session), guardedResponse);
+      if (!request.isAsyncStarted()) {
+        // The container has yet to send the buffered response, and its end.
+        session.requireAccess();
+      }
+    } catch (IOException | ServletException | RuntimeException exception) {
+      // After an exception, the container closes the connection of a committed response without completing it.
+      if (session.getRefusal() == null || response.isCommitted()) {
+        throw exception;
+      }
+      response.reset();
+      response.sendError(getStatus(session.getRefusal()));
     }
   }
 
-  private int authorizeRequest(HttpServletRequest request) {
-    CheckRequest check = getCheck.apply(request);
-    if (check == null) {
-      return HttpServletResponse.SC_UNAUTHORIZED;
+  /** Returns the status for the failure of a check, and logs one that is not the user's fault. */
+  private static int getStatus(GrantdException exception) {
+    if (exception instanceof DeniedException || exception.getCode().equals("INVALID_ARGUMENT")) {
+      return HttpServletResponse.SC_FORBIDDEN;
     }
-    try {
-      request.setAttribute(DECISION_ATTRIBUTE, client.requireAccess(check));
-      return HttpServletResponse.SC_OK;
-    } catch (GrantdException exception) {
-      if (exception instanceof DeniedException || exception.getCode().equals("INVALID_ARGUMENT")) {
-        return HttpServletResponse.SC_FORBIDDEN;
-      }
-      LOGGER.log(System.Logger.Level.WARNING, "grantd cannot decide: {0}", exception.getMessage());
-      return HttpServletResponse.SC_SERVICE_UNAVAILABLE;
-    }
+    LOGGER.log(System.Logger.Level.WARNING, "grantd cannot decide: {0}", exception.getMessage());
+    return HttpServletResponse.SC_SERVICE_UNAVAILABLE;
   }
 }

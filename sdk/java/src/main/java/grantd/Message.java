@@ -2,6 +2,10 @@ package grantd;
 
 import com.google.gson.Gson;
 import com.google.gson.GsonBuilder;
+import com.google.gson.JsonObject;
+import com.google.gson.JsonParseException;
+import com.google.gson.JsonPrimitive;
+import com.google.gson.JsonSerializer;
 import com.google.gson.TypeAdapter;
 import com.google.gson.stream.JsonReader;
 import com.google.gson.stream.JsonWriter;
@@ -10,7 +14,11 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.ZonedDateTime;
+import java.util.Calendar;
 import java.util.Collection;
+import java.util.Date;
 import java.util.Map;
 import java.util.function.Function;
 
@@ -23,6 +31,10 @@ public abstract class Message {
       .disableHtmlEscaping()
       .registerTypeAdapter(Instant.class, new StringAdapter<>(Instant::parse, Instant::toString).nullSafe())
       .registerTypeAdapter(Duration.class, new StringAdapter<>(text -> Duration.parse("PT" + text), Message::formatDuration).nullSafe())
+      .registerTypeHierarchyAdapter(Date.class, newTimeSerializer((Date date) -> Instant.ofEpochMilli(date.getTime())))
+      .registerTypeHierarchyAdapter(Calendar.class, newTimeSerializer(Calendar::toInstant))
+      .registerTypeAdapter(OffsetDateTime.class, newTimeSerializer(OffsetDateTime::toInstant))
+      .registerTypeAdapter(ZonedDateTime.class, newTimeSerializer(ZonedDateTime::toInstant))
       .create();
 
   protected Message() {}
@@ -41,6 +53,19 @@ public abstract class Message {
   @Override
   public int hashCode() {
     return toString().hashCode();
+  }
+
+  /** Returns the JSON form of request. Its toString keeps the null values of a context, which Gson.toJson would omit. */
+  static JsonObject convertRequest(Object request) {
+    try {
+      return request instanceof JsonObject ? (JsonObject) request : GSON.toJsonTree(request).getAsJsonObject();
+    } catch (JsonParseException | IllegalArgumentException exception) {
+      throw new RefusedException("INVALID_ARGUMENT", "INVALID_ARGUMENT", "a value has no JSON form: " + exception.getMessage());
+    }
+  }
+
+  private static <T> JsonSerializer<T> newTimeSerializer(Function<T, Instant> getInstant) {
+    return (time, type, context) -> new JsonPrimitive(getInstant.apply(time).toString());
   }
 
   static String formatDuration(Duration duration) {

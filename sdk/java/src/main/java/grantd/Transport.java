@@ -37,7 +37,7 @@ final class Transport {
   private static SocketAddress parseAddress(String address) {
     if (address.matches("http://[^/]+/?")) {
       URI url = URI.create(address);
-      return new InetSocketAddress(url.getHost(), url.getPort() < 0 ? 80 : url.getPort());
+      return InetSocketAddress.createUnresolved(url.getHost(), url.getPort() < 0 ? 80 : url.getPort());
     }
     if (address.isEmpty() || address.contains("://") || address.contains(":") && !address.contains("/")) {
       throw new IllegalArgumentException("address is \"" + address + "\", expected the path of a Unix socket or http://HOST:PORT");
@@ -48,8 +48,7 @@ final class Transport {
   /** Returns the body of a successful response. deadline is a value of System.nanoTime. */
   <T> T postJson(String path, Object request, Class<T> responseType, long deadline) {
     ByteBuffer encoded = encodeRequest(path, request);
-    Connection pooled = pool.pollFirst();
-    Connection connection = pooled == null ? new Connection() : pooled;
+    Connection connection = takeConnection();
     boolean isSent = false;
     boolean isReusable = false;
     try {
@@ -76,10 +75,21 @@ final class Transport {
     }
   }
 
+  /** Skips the connections that the server has closed. A write that was sent on one would have an unknown outcome. */
+  private Connection takeConnection() {
+    for (Connection pooled = pool.pollFirst(); pooled != null; pooled = pool.pollFirst()) {
+      if (pooled.isIdle()) {
+        return pooled;
+      }
+      pooled.close();
+    }
+    return new Connection();
+  }
+
   private ByteBuffer encodeRequest(String path, Object request) {
     try {
       // String.getBytes would turn an unpaired surrogate into "?", and so check another name.
-      ByteBuffer body = UTF_8.newEncoder().encode(CharBuffer.wrap(Message.GSON.toJson(request).toCharArray()));
+      ByteBuffer body = UTF_8.newEncoder().encode(CharBuffer.wrap(Message.convertRequest(request).toString().toCharArray()));
       byte[] head = ("POST " + path + " HTTP/1.1\r\n" + headers + "Content-Length: " + body.remaining() + "\r\n\r\n").getBytes(UTF_8);
       return ByteBuffer.allocate(head.length + body.remaining()).put(head).put(body).flip();
     } catch (CharacterCodingException exception) {

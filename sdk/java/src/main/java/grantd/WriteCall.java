@@ -13,6 +13,8 @@ import java.util.Objects;
 final class WriteCall {
   /** One correction by cluster_time can be followed by one by min_operation_time. */
   private static final int MAX_CORRECTION_COUNT = 2;
+  /** An ID with these last digits tells the cluster that its caller replaces it if its timestamp is refused. */
+  private static final String REPLACEABLE_SUFFIX = "4e57";
   private static final String ID_FIELD = "operation_id";
 
   final JsonObject request;
@@ -22,7 +24,7 @@ final class WriteCall {
   private int correctionCount;
 
   WriteCall(Message original, boolean isBatch) {
-    request = Message.GSON.toJsonTree(original).getAsJsonObject();
+    request = Message.convertRequest(original);
     if (!isBatch) {
       operations.add(request);
     } else if (request.has("writes")) {
@@ -39,7 +41,10 @@ final class WriteCall {
   }
 
   private void mintIds(Instant timestamp) {
-    mintedOperations.forEach(operation -> operation.addProperty(ID_FIELD, Client.newOperationId(timestamp)));
+    for (JsonObject operation : mintedOperations) {
+      String id = Client.newOperationId(timestamp);
+      operation.addProperty(ID_FIELD, id.substring(0, id.length() - REPLACEABLE_SUFFIX.length()) + REPLACEABLE_SUFFIX);
+    }
   }
 
   /** Returns the timestamp that a new operation ID needs if exception refuses the timestamp of one, and otherwise null. */

@@ -1,0 +1,97 @@
+import asyncio
+import logging
+from collections.abc import Awaitable, Callable, MutableMapping
+from http import HTTPStatus
+from typing import Any
+
+from grantd._errors import DeniedError, GrantdError
+
+Scope = MutableMapping[str, Any]
+Message = MutableMapping[str, Any]
+Receive = Callable[[], Awaitable[Message]]
+Send = Callable[[Message], Awaitable[None]]
+App = Callable[[Scope, Receive, Send], Awaitable[None]]
+
+POLICY_VIOLATION_CODE, TRY_AGAIN_LATER_CODE = 1008, 1013
+logger = logging.getLogger("grantd")
+
+
+def get_status(error: Exception | None) -> HTTPStatus:
+    """Returns the status for the failure of a check, and logs one that is not the user's fault."""
+    if isinstance(error, DeniedError) or (isinstance(error, GrantdError) and error.code == "INVALID_ARGUMENT"):
+        return HTTPStatus.FORBIDDEN
+    logger.warning("grantd cannot decide: %s", error if isinstance(error, GrantdError) else "the check has timed out")
+    return HTTPStatus.SERVICE_UNAVAILABLE
+
+
+def is_last_message(message: Message) -> bool:
+    if message["type"].endswith("http.response.body"):
+        return not message.get("more_body")
+    return message["type"] in ("websocket.close", "http.response.pathsend")
+
+
+class GuardedResponse:
+    """Passes the messages of one HTTP request or WebSocket until its access ends."""
+
+    def __init__(self, scope: Scope, receive: Receive, send: Send) -> None:
+        self._scope, self._receive, self._send = scope, receive, send
+        self._first_message_type: str | None = None
+        self._end_status: HTTPStatus | None = None
+
+    async def run_app(self, app: App, wait_for_end: Callable[[], Awaitable[GrantdError | None]]) -> None:
+        """Cancels app and refuses the request when wait_for_end returns, unless the response is complete by then."""
+        timeout = asyncio.timeout(None)
+
+        async def watch_access() -> None:
+            try:
+                self._end_status = get_status(await wait_for_end())
+            except Exception:
+                logger.exception("the access of a request cannot be checked again")
+                self._end_status = HTTPStatus.SERVICE_UNAVAILABLE
+            timeout.reschedule(0)
+
+        self._watcher = asyncio.create_task(watch_access())
+        try:
+            async with timeout:
+                await app(self._scope, self._receive_message, self._send_message)
+        except Exception:
+            if self._end_status is None:
+                raise
+        finally:
+            self._watcher.cancel()
+        if self._end_status is not None:
+            await self.refuse_request(self._end_status)
+
+    async def refuse_request(self, status: HTTPStatus) -> None:
+        """Raises ConnectionAbortedError if a response has started, so that the server does not complete it."""
+        is_websocket = self._scope["type"] == "websocket"
+        if self._first_message_type == "websocket.accept":
+            code = POLICY_VIOLATION_CODE if status == HTTPStatus.FORBIDDEN else TRY_AGAIN_LATER_CODE
+            await self._send({"type": "websocket.close", "code": code})
+        elif self._first_message_type is not None:
+            self._raise_if_ended()
+        elif is_websocket and "websocket.http.response" not in (self._scope.get("extensions") or {}):
+            await self._send({"type": "websocket.close"})
+        else:
+            prefix = "websocket.http.response" if is_websocket else "http.response"
+            await self._send({"type": f"{prefix}.start", "status": status.value, "headers": [(b"content-type", b"text/plain")]})
+            await self._send({"type": f"{prefix}.body", "body": status.phrase.encode()})
+
+    def _raise_if_ended(self) -> None:
+        if self._end_status is not None:
+            raise ConnectionAbortedError(f"grantd has ended the request with status {self._end_status.value}")
+
+    async def _receive_message(self) -> Message:
+        message = await self._receive()
+        self._raise_if_ended()
+        if message["type"] == "websocket.disconnect":
+            self._watcher.cancel()
+        return message
+
+    async def _send_message(self, message: Message) -> None:
+        self._raise_if_ended()
+        self._first_message_type = self._first_message_type or message["type"]
+        if is_last_message(message):
+            # Background tasks that follow the response are not canceled.
+            self._watcher.cancel()
+        await self._send(message)
