@@ -5,6 +5,7 @@
 #   --entryPoints.web.address=127.0.0.1:8080
 #   --entryPoints.grantd.address=127.0.0.1:8081
 #   --entryPoints.grantd.forwardedHeaders.trustedIPs=127.0.0.1
+#   --entryPoints.grantd.forwardedHeaders.notAppendXForwardedFor=true
 
 http:
   routers:
@@ -42,7 +43,8 @@ http:
         maxResponseBodySize: 65536
     remove-secret:
       headers:
-        customRequestHeaders: {Authorization: ""}
+        # The entry point grantd sets X-Real-Ip to Traefik's own address. X-Forwarded-For has the client's.
+        customRequestHeaders: {Authorization: "", X-Real-Ip: ""}
 
   services:
     wiki:

@@ -128,6 +128,8 @@ func TestAuthZENEvaluations(t *testing.T) {
 		formatObject(formatItems(formatObject(defaults), formatObject(subject, writeAction, resource))):          "[true false]",
 		formatObject(subject, readAction, formatItems("{}", formatObject(resource))):                             "[false true]",
 		formatBatch("execute_all", allow, incomplete, deny, allow):                                               "[true false false true]",
+		formatBatch("execute_all", `{"resource":{"type":"invoice","id":7}}`, allow, "7"):                         "[false true false]",
+		formatBatch("execute_all", `{"subject":{"type":"user","id":"\ud800"}}`, allow):                           "[false true]",
 		formatBatch("deny_on_first_deny", allow, deny, allow):                                                    "[true false]",
 		formatBatch("deny_on_first_deny", incomplete, allow):                                                     "[false]",
 		formatBatch("deny_on_first_deny", allow, allow):                                                          "[true true]",
@@ -140,7 +142,17 @@ func TestAuthZENEvaluations(t *testing.T) {
 		f.requireDecisions(evaluationsPath, formatBatch("execute_all", incomplete), "[false]").body,
 		`"error":{"status":400,"message":"resource:`,
 	)
-	f.requirePost(evaluationsPath, formatBatch("first", allow), http.StatusBadRequest)
+	requireSubstring(t, f.requireDecisions(evaluationsPath, formatBatch("", `{"action":{"name":7}}`), "[false]").body, `"status":400`)
+	for _, body := range []string{
+		formatBatch("first", allow),
+		formatBatch("", allow, "{"),
+		formatObject(defaults, `"evaluations":{}`),
+		formatObject(defaults, formatItems(allow), formatItems(deny)),
+		formatObject(`"subject":{"type":"user","id":7}`, formatItems(formatObject(defaults))),
+		formatObject(`"subject":{"type":"user","id":"\ud800"}`, readAction, resource, formatItems(allow)),
+	} {
+		f.requirePost(evaluationsPath, body, http.StatusBadRequest)
+	}
 
 	maxItems := strings.Repeat("{},", 9_999) + "{}"
 	testutil.RequireEqual(
@@ -178,6 +190,14 @@ func TestAuthZENDiscovery(t *testing.T) {
 	testutil.RequireEqual(t, "identifier", metadata["policy_decision_point"], f.node.HTTPURL)
 	testutil.RequireEqual(t, "evaluation", metadata["access_evaluation_endpoint"], f.node.HTTPURL+evaluationPath)
 	testutil.RequireEqual(t, "evaluations", metadata["access_evaluations_endpoint"], f.node.HTTPURL+evaluationsPath)
+}
+
+func TestAuthZENDiscoveryWithoutTLS(t *testing.T) {
+	server := harness.StartTestServer(t, []string{harness.GetExecutable(t)})
+	result := sendRequest(t, http.DefaultClient, http.MethodGet, server.HTTPURL, "/.well-known/authzen-configuration", "")
+	var metadata map[string]string
+	harness.RequireNoError(t, json.Unmarshal([]byte(result.body), &metadata))
+	testutil.RequireEqual(t, "evaluation", metadata["access_evaluation_endpoint"], server.HTTPURL+evaluationPath)
 }
 
 func TestAuthZENSearch(t *testing.T) {

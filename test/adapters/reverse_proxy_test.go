@@ -6,11 +6,17 @@ import (
 	"encoding/base64"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"time"
 
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/client"
 	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/dev/devcluster"
 	"polaris.example/grantd/test/harness"
@@ -75,6 +81,51 @@ func TestReverseProxiesEnforceGrants(t *testing.T) {
 	}
 }
 
+func TestTraefikGivesConditionsOnlyTheAddressOfTheClient(t *testing.T) {
+	f, name := newSharedFixture(t), client.NewOperationID()
+	admin := f.newSDKClient(f.node, f.cluster.Admin)
+	_, err := admin.PutCondition(t.Context(), &pb.PutConditionRequest{Name: name, Expression: `!cidr("127.0.1.0/24").containsIP(context.ip)`})
+	harness.RequireNoError(t, err)
+	_, err = admin.Grant(t.Context(),
+		&pb.GrantRequest{Subject: "user:" + f.user, Resource: "wiki/**", Actions: []string{"*"}, Ttl: durationpb.New(time.Hour), Condition: name})
+	harness.RequireNoError(t, err)
+	requireSubstring(t, testutil.ReadFile(t, "../../docs/integrations/proxies.md"), "`ip:X-Forwarded-For`")
+	for header, statusesBySource := range map[string]map[string]int{
+		"X-Forwarded-For": {"127.0.1.5": http.StatusForbidden, "127.0.2.5": http.StatusOK},
+		"X-Real-IP":       {"127.0.1.5": http.StatusForbidden, "127.0.2.5": http.StatusForbidden},
+	} {
+		baseURL := f.startReverseProxy(t, traefik, [2]string{f.node.HTTPURL, f.cluster.Nodes[1].HTTPURL}, startApplication(t),
+			"subject_prefix=user:", "subject_prefix=user:&context_headers=ip:"+header)
+		for source, expected := range statusesBySource {
+			dialer := &net.Dialer{LocalAddr: &net.TCPAddr{IP: net.ParseIP(source)}}
+			f.httpClient = &http.Client{Transport: &http.Transport{DialContext: dialer.DialContext, DisableKeepAlives: true}}
+			requireStatus(t, header+" of "+source, expected, func() httpResult {
+				return f.sendWithPassword(baseURL, f.user, password, http.MethodGet, "/a", header, "127.0.3.5")
+			})
+		}
+	}
+}
+
+func TestProxiesServeWithAScopedCheckerAndAGrantToEveryone(t *testing.T) {
+	f := newSharedFixture(t)
+	prefix, admin := "wiki-"+f.user, f.newSDKClient(f.node, f.cluster.Admin)
+	f.credentials = f.issueCredentials("service:" + prefix)
+	_, err := admin.AddRole(t.Context(), &pb.RoleRequest{Subject: "service:" + prefix, Role: "checker", Scopes: []string{prefix + "/**"}})
+	harness.RequireNoError(t, err)
+	_, err = admin.Grant(t.Context(),
+		&pb.GrantRequest{Group: "*", Resource: prefix + "/**", Actions: []string{"*"}, Ttl: durationpb.New(time.Hour)})
+	harness.RequireNoError(t, err)
+	for _, proxy := range []reverseProxy{nginx, caddy, traefik} {
+		baseURL := f.startReverseProxy(t, proxy, [2]string{f.node.HTTPURL, f.cluster.Nodes[1].HTTPURL}, startApplication(t),
+			"resource_prefix=wiki", "resource_prefix="+prefix)
+		// Caddy's first request can precede its first health check.
+		for range 5 {
+			requireStatus(t, proxy.program, http.StatusOK, func() httpResult { return sendRequestLine(t, baseURL, f.user, "GET /a") })
+			time.Sleep(100 * time.Millisecond)
+		}
+	}
+}
+
 // TestUnsafeProxySettingsAdmitForgedHeaders is the control of TestReverseProxiesEnforceGrants:
 // without the settings that the shipped files explain, the same headers get a request through.
 func TestUnsafeProxySettingsAdmitForgedHeaders(t *testing.T) {
@@ -98,6 +149,11 @@ func TestReverseProxiesFailOverAndRecover(t *testing.T) {
 	proxies, baseURLs := []reverseProxy{nginx, traefik, caddy}, map[string]string{}
 	for _, proxy := range proxies {
 		baseURLs[proxy.program] = f.startReverseProxy(t, proxy, [2]string{primary.HTTPURL, backup.HTTPURL}, applicationURL)
+	}
+	reportOnlyURLs := map[string]string{}
+	for _, proxy := range proxies {
+		reportOnlyURLs[proxy.program] = f.startReverseProxy(t, proxy, [2]string{primary.HTTPURL, backup.HTTPURL}, applicationURL,
+			"/v1/forward-auth", "/v1/report-only/forward-auth")
 	}
 	requireAnswers := func(description string, isDecided bool) {
 		t.Helper()
@@ -127,6 +183,15 @@ func TestReverseProxiesFailOverAndRecover(t *testing.T) {
 	harness.RequireNoError(t, f.cluster.KillWitness(harness.NewContext(t), backup.Name))
 	f.waitUntilUndecided(backup)
 	requireAnswers("while no replica can decide", false)
+	for program, baseURL := range reportOnlyURLs {
+		requireStatus(t, program+" in report-only mode", http.StatusOK, func() httpResult {
+			return f.sendWithPassword(baseURL, f.user, password, http.MethodGet, "/a")
+		})
+	}
+	review := sendRequest(t, f.httpClient, http.MethodPost, backup.HTTPURL, "/v1/report-only/kubernetes/prod", f.formatReview(getPodSpec),
+		"Content-Type", "application/json")
+	testutil.RequireEqual(t, "the status of a report-only review", review.statusCode, http.StatusOK)
+	requireSubstring(t, review.body, `"allowed":false`)
 
 	// A proxy that suspends a replica after a failure refuses the first request after the recovery.
 	harness.RequireNoError(t, f.cluster.Start(harness.NewContext(t), backup.Name))

@@ -74,6 +74,11 @@ func DecideQuery(ctx context.Context, api *server.Server, query model.Query) (pr
 // IsInvalidQuery reports whether err says that no grant can ever cover the request.
 func IsInvalidQuery(err *apierror.Error) bool { return err != nil && err.Code == codes.InvalidArgument }
 
+// IsSetupError reports whether err is a fault of the caller's settings, credential or role, which report-only mode does not hide.
+func IsSetupError(err *apierror.Error) bool {
+	return IsInvalidQuery(err) || err != nil && (err.Code == codes.PermissionDenied || err.Code == codes.Unauthenticated)
+}
+
 // FormatGrantID returns the ID of the grant that decision names, or "" if it names none.
 func FormatGrantID(decision model.Decision) string {
 	if decision.GrantID.IsZero() {
@@ -84,6 +89,11 @@ func FormatGrantID(decision model.Decision) string {
 
 // DecodeBody reads the body of request and passes it to DecodeJSON.
 func DecodeBody(request *http.Request, value any) error {
+	return DecodeBodyWith(request, func(body []byte) error { return DecodeJSON(body, value) })
+}
+
+// DecodeBodyWith reads the body of request, charges its decoding, and passes it to decode.
+func DecodeBodyWith(request *http.Request, decode func(body []byte) error) error {
 	body, readError := httpapi.ReadBody(request)
 	if readError != nil {
 		return readError
@@ -96,14 +106,14 @@ func DecodeBody(request *http.Request, value any) error {
 		return err
 	}
 	defer admitted.EndStep()
-	return DecodeJSON(body, value)
+	return decode(body)
 }
 
 // DecodeJSON decodes body into value, and ignores unknown members.
 // Unlike encoding/json, it matches names exactly and refuses duplicate names and
 // malformed UTF-8, so that it cannot read other values than the sender's own parser did.
-func DecodeJSON(body []byte, value any) error {
-	err := json.Unmarshal(bytes.TrimPrefix(body, []byte(byteOrderMark)), value)
+func DecodeJSON(body []byte, value any, options ...json.Options) error {
+	err := json.Unmarshal(bytes.TrimPrefix(body, []byte(byteOrderMark)), value, options...)
 	if typeError, isWrongType := errors.AsType[*json.SemanticError](err); isWrongType {
 		return apierror.NewInvalid("body", "the value at JSON pointer %s has the wrong type", model.Quote(string(typeError.JSONPointer)))
 	} else if err != nil {

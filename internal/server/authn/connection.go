@@ -62,6 +62,9 @@ func (c *Connection) IsAnonymous() bool { return c.isAnonymous.Load() }
 // GetRank returns the admission.Input.Rank of c, by which the hosts that have been connected longest go first.
 func (c *Connection) GetRank() int64 { return c.rank }
 
+// HasTLS reports whether the listener of c requires TLS.
+func (c *Connection) HasTLS() bool { return c.listener.tlsConfig != nil }
+
 // AcceptsTokens reports whether an Authorization header has any effect.
 func (c *Connection) AcceptsTokens() bool { return c.authenticator.VerifyToken != nil }
 

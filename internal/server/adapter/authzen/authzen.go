@@ -16,6 +16,7 @@ import (
 	"polaris.example/grantd/internal/server"
 	"polaris.example/grantd/internal/server/adapter"
 	"polaris.example/grantd/internal/server/admission"
+	"polaris.example/grantd/internal/server/authn"
 	"polaris.example/grantd/internal/server/codec"
 	"polaris.example/grantd/internal/server/httpapi"
 )
@@ -71,7 +72,10 @@ func Register(api *server.Server) {
 // getMetadata uses the request's host, because a client must discard
 // metadata whose identifier differs from the URL at which it was retrieved.
 func getMetadata(request *http.Request) any {
-	baseURL := "https://" + request.Host
+	baseURL := "http://" + request.Host
+	if authn.FindConnection(request.Context()).HasTLS() {
+		baseURL = "https://" + request.Host
+	}
 	return map[string]string{
 		"policy_decision_point":       baseURL,
 		"access_evaluation_endpoint":  baseURL + evaluationPath,
@@ -104,7 +108,7 @@ func (h handler) answerEvaluation(ctx context.Context, writer http.ResponseWrite
 
 func (h handler) serveEvaluations(writer http.ResponseWriter, request *http.Request) error {
 	var body batchRequest
-	if err := decodeRequest(request, &body); err != nil {
+	if err := decodeRequestWith(request, body.decodeJSON); err != nil {
 		return err
 	}
 	isLast, isKnown := isLastBySemantic[body.Options.Semantic]
@@ -155,12 +159,16 @@ func (h handler) decideBatch(ctx context.Context, body *batchRequest) ([]result,
 	return results, nil
 }
 
-func decodeRequest(request *http.Request, body any) error {
+func decodeRequest(request *http.Request, value any) error {
+	return decodeRequestWith(request, func(body []byte) error { return adapter.DecodeJSON(body, value) })
+}
+
+func decodeRequestWith(request *http.Request, decode func(body []byte) error) error {
 	contentType := request.Header.Get("Content-Type")
 	if mediaType, _, _ := mime.ParseMediaType(contentType); mediaType != "application/json" {
 		return apierror.NewInvalid("Content-Type", "%s is not application/json", model.Quote(contentType))
 	}
-	return adapter.DecodeBody(request, body)
+	return adapter.DecodeBodyWith(request, decode)
 }
 
 func newResult(check *protocol.Check) result {

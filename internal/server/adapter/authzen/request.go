@@ -5,9 +5,13 @@ import (
 	"encoding/json"
 	"strings"
 
+	"github.com/go-json-experiment/json/jsontext"
+
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/model/mapping"
+	"polaris.example/grantd/internal/server/adapter"
+	"polaris.example/grantd/internal/server/codec"
 )
 
 // evaluation is one question, or the defaults of a batch. The properties of its entities are not decoded.
@@ -16,6 +20,8 @@ type evaluation struct {
 	Action   *action         `json:"action"`
 	Resource *entity         `json:"resource"`
 	Context  json.RawMessage `json:"context"`
+	// decodingError is set for an item of a batch that could not be decoded.
+	decodingError *apierror.Error
 }
 
 type entity struct {
@@ -33,6 +39,31 @@ type batchRequest struct {
 	Options     struct {
 		Semantic string `json:"evaluations_semantic"`
 	} `json:"options"`
+}
+
+// decodeJSON fails only if body is malformed or has a fault outside the items, which each get their own decodingError.
+func (b *batchRequest) decodeJSON(body []byte) error {
+	err := adapter.DecodeJSON(body, b)
+	if err == nil {
+		return nil
+	}
+	var parts struct {
+		Items        []jsontext.Value `json:"evaluations"`
+		OtherMembers jsontext.Value   `json:",unknown"`
+	}
+	if adapter.DecodeJSON(body, &parts, jsontext.AllowInvalidUTF8(true)) != nil || len(parts.Items) > codec.MaxBatchItems {
+		return err
+	}
+	*b = batchRequest{Evaluations: make([]evaluation, len(parts.Items))}
+	for index, item := range parts.Items {
+		if err := adapter.DecodeJSON(item, &b.Evaluations[index]); err != nil {
+			b.Evaluations[index] = evaluation{decodingError: apierror.From(err)}
+		}
+	}
+	if len(parts.OtherMembers) == 0 {
+		return nil
+	}
+	return adapter.DecodeJSON(parts.OtherMembers, b)
 }
 
 // field is one field of a query, or the reason why an entity yields none.
@@ -58,6 +89,9 @@ var noDefaults = mappedEvaluation{
 
 // overrideEntities returns m with each entity that item has. An entity replaces its default as a whole.
 func (m mappedEvaluation) overrideEntities(item evaluation) mappedEvaluation {
+	if item.decodingError != nil {
+		return mappedEvaluation{subject: field{err: item.decodingError}}
+	}
 	if item.Subject != nil {
 		m.subject = mapEntity("subject", item.Subject, formatSubject)
 	}

@@ -16,7 +16,7 @@ func FuzzMapRequest(f *testing.F) {
 	f.Add([]byte("{\"subject\":\"\xff\"}"))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var body batchRequest
-		if err := adapter.DecodeJSON(data, &body); err != nil {
+		if err := body.decodeJSON(data); err != nil {
 			failure := apierror.From(err)
 			if _, err := (codec.JSON{}).Append(nil, failure.ToProto()); err != nil || !adapter.IsInvalidQuery(failure) {
 				t.Fatalf("got %v with the encoding error %v; expected INVALID_ARGUMENT", failure, err)

@@ -122,6 +122,8 @@ func (h handler) serveReview(writer http.ResponseWriter, request *http.Request) 
 	switch {
 	case adapter.IsInvalidQuery(err):
 		response.Status.Reason = "grantd: " + err.Message
+	case err != nil && adapter.IsReportOnly(request.Context()) && !adapter.IsSetupError(err):
+		response.Status.Reason = "grantd: " + err.Reason
 	case err != nil:
 		return err
 	default:

@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"context"
 	"net/http"
 	"net/url"
 	"slices"
@@ -9,12 +10,18 @@ import (
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/protocol"
 	"polaris.example/grantd/internal/server"
+	"polaris.example/grantd/internal/server/adapter"
 )
 
 const (
 	forwardAuthPath = "/v1/forward-auth"
-	methodHeader    = "X-Forwarded-Method"
-	targetHeader    = "X-Forwarded-Uri"
+	reportOnlyPath  = adapter.ReportOnlyPath + "/forward-auth"
+	// healthSuffix follows either path in a proxy's health check.
+	healthSuffix = "/health"
+	// healthyStatus answers a successful health check. No proxy takes it for an allow, and no error has it.
+	healthyStatus = http.StatusMultipleChoices
+	methodHeader  = "X-Forwarded-Method"
+	targetHeader  = "X-Forwarded-Uri"
 )
 
 var settingNames = []string{resourcePrefixSetting, subjectHeaderSetting, subjectPrefixSetting, contextHeadersSetting}
@@ -35,6 +42,23 @@ func (h forwardAuthHandler) ServeSubrequest(writer http.ResponseWriter, subreque
 	writer.Header().Set("Content-Length", "0")
 	writer.WriteHeader(result.statusCode)
 	return nil
+}
+
+// newHealthHandler returns a handler that succeeds if answer returns no error for the subrequest, whatever the verdict.
+func newHealthHandler[Answer any](
+	api *server.Server, answer func(context.Context, *server.Server, proxiedRequest) (Answer, *apierror.Error),
+) func(http.ResponseWriter, *http.Request) error {
+	return func(writer http.ResponseWriter, subrequest *http.Request) error {
+		request, err := parseSubrequest(subrequest)
+		if err == nil {
+			_, err = answer(subrequest.Context(), api, request)
+		}
+		if err != nil {
+			return err
+		}
+		writer.WriteHeader(healthyStatus)
+		return nil
+	}
 }
 
 func (forwardAuthHandler) ParseQuery(subrequest *http.Request) (query model.Query, isValid bool) {

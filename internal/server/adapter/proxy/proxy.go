@@ -55,10 +55,12 @@ type verdict struct {
 	reason, grantID string
 }
 
-// Register adds the forward-auth route and the ext_authz service to api.
+// Register adds the forward-auth routes and the ext_authz service to api.
 func Register(api *server.Server) {
 	api.HTTP.HandleSubrequests(forwardAuthPath, forwardAuthHandler{api})
-	api.HTTP.HandleHTTP(http.MethodGet, adapter.ReportOnlyPath+"/forward-auth", forwardAuthHandler{api}.serveReport)
+	api.HTTP.HandleHTTP(http.MethodGet, forwardAuthPath+healthSuffix, newHealthHandler(api, decideRequest))
+	api.HTTP.HandleHTTP(http.MethodGet, reportOnlyPath, forwardAuthHandler{api}.serveReport)
+	api.HTTP.HandleHTTP(http.MethodGet, reportOnlyPath+healthSuffix, newHealthHandler(api, reportRequest))
 	registerEnvoyService(api)
 }
 

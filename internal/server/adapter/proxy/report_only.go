@@ -7,7 +7,6 @@ import (
 
 	authpb "github.com/envoyproxy/go-control-plane/envoy/service/auth/v3"
 	statuspb "google.golang.org/genproto/googleapis/rpc/status"
-	"google.golang.org/grpc/codes"
 
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
@@ -28,7 +27,7 @@ func reportRequest(ctx context.Context, api *server.Server, request proxiedReque
 	switch {
 	case err == nil:
 		return result.reason, nil
-	case err.Code == codes.InvalidArgument || err.Code == codes.PermissionDenied || err.Code == codes.Unauthenticated:
+	case adapter.IsSetupError(err):
 		return "", err
 	default:
 		return err.Reason, nil
