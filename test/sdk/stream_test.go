@@ -33,7 +33,7 @@ func (f *fixture) openStream(t *testing.T) *bufio.Reader {
 	request, err := http.NewRequestWithContext(harness.NewContext(t), http.MethodGet, f.baseURL+"/reports/stream", nil)
 	harness.RequireNoError(t, err)
 	request.Header.Set("X-Subject", t.Name())
-	response, err := http.DefaultClient.Do(request) //nolint:bodyclose // The cleanup closes it.
+	response, err := http.DefaultClient.Do(request)
 	harness.RequireNoError(t, err)
 	t.Cleanup(func() { _ = response.Body.Close() })
 	testutil.RequireEqual(t, "HTTP status", response.StatusCode, http.StatusOK)

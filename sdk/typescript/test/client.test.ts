@@ -20,7 +20,7 @@ test("a value without a JSON form is rejected instead of omitted", async () => {
 });
 
 // Express 4 ignores the promise of a middleware, so Node.js exits if that rejects.
-test("a refusal after another middleware's response does not reject", async () => {
+test("a refusal after another middleware's response does not reject", async (context) => {
   const client = new Client(process.env.GRANTD_TEST_URL ?? "");
   const results: Promise<void>[] = [];
   const app = express().use((request, response, next) => {
@@ -30,10 +30,10 @@ test("a refusal after another middleware's response does not reject", async () =
     response.sendStatus(504);
   });
   const server = app.listen(0, "127.0.0.1");
+  context.after(() => server.close().closeAllConnections());
   await once(server, "listening");
   const response = await fetch(`http://127.0.0.1:${(server.address() as AddressInfo).port}`);
   assert.equal(response.status, 504);
   assert.deepEqual(await Promise.all(results), [undefined, undefined]);
-  server.close().closeAllConnections();
   client.close();
 });
