@@ -6,7 +6,9 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io"
 	"iter"
 	"os"
 	"slices"
@@ -145,19 +147,45 @@ func walkDecisionFile(command *cobra.Command, path string, yield func(*decisionl
 		return yield(nil, err)
 	}
 	defer file.Close()
-	scanner := bufio.NewScanner(file)
-	for number := 1; scanner.Scan(); number++ {
+	reader := bufio.NewReader(file)
+	for number := 1; ; number++ {
+		text, isDamaged, err := readDecisionLine(reader)
+		if err != nil {
+			return errors.Is(err, io.EOF) || yield(nil, fmt.Errorf("read %q: %w", path, err))
+		}
 		line := &decisionlog.Line{}
-		switch text := bytes.TrimSpace(bytes.TrimPrefix(scanner.Bytes(), []byte("\ufeff"))); {
-		case len(text) == 0:
-		case json.Unmarshal(text, line) != nil || line.Reason == "" && line.DroppedCount == 0:
-			// The file is not synced, so a crash can leave a part of a line.
+		text = bytes.TrimSpace(bytes.TrimPrefix(text, []byte("\ufeff")))
+		isValid := json.Unmarshal(text, line) == nil && (line.Reason != "" || line.DroppedCount > 0)
+		if isDamaged || !isValid && len(text) > 0 {
 			command.PrintErrf("incomplete: line %d of %q is not a line of a decision log\n", number, path)
+		}
+		switch {
+		case !isValid:
 		case line.DroppedCount > 0:
 			command.PrintErrf("incomplete: %q lacks %d decisions before line %d\n", path, line.DroppedCount, number)
 		case !yield(line, nil):
 			return false
 		}
 	}
-	return scanner.Err() == nil || yield(nil, fmt.Errorf("read %q: %w", path, scanner.Err()))
+}
+
+// maxDecisionLineBytes exceeds every line that a decision log has.
+const maxDecisionLineBytes = 1 << 20
+
+// readDecisionLine returns the next line after its last zero byte, because a power loss can leave zeros before a decision.
+// isDamaged is true if it has omitted such bytes, or the start of a line beyond maxDecisionLineBytes.
+func readDecisionLine(reader *bufio.Reader) (text []byte, isDamaged bool, err error) {
+	for hasMore := true; hasMore; {
+		var part []byte
+		if part, hasMore, err = reader.ReadLine(); errors.Is(err, io.EOF) && (len(text) > 0 || isDamaged) {
+			break
+		} else if err != nil {
+			return nil, false, err
+		}
+		if index := bytes.LastIndexByte(part, 0); index >= 0 || len(text) > maxDecisionLineBytes {
+			text, part, isDamaged = text[:0], part[index+1:], true
+		}
+		text = append(text, part...)
+	}
+	return text, isDamaged, nil
 }

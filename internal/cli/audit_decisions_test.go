@@ -60,3 +60,17 @@ func TestDecisionsNameTheDelegatorsOfLiveAndPurgedGrants(t *testing.T) {
 	output := f.expectCommand(0, "", "audit decisions --json "+path, `"on_behalf_of":"(unknown)"`, "incomplete")
 	testutil.RequireEqual(t, "complete chains", strings.Count(output, `"delegators":["alice","bot"]`), 3)
 }
+
+func TestDamageInADecisionLogHidesNoOtherDecision(t *testing.T) {
+	const decision = `{"subject": "job", "resource": "x", "reason": "NO_GRANT"}` + "\n"
+	f := newApplyFixture(t)
+	for _, damage := range []string{
+		strings.Repeat("\x00", 10), `{"sub` + strings.Repeat("\x00", 128<<10), strings.Repeat("x", 3<<20) + "\n",
+	} {
+		path := filepath.Join(t.TempDir(), "decisions.jsonl")
+		testutil.RequireNoError(t, os.WriteFile(path, []byte(decision+damage+decision+damage), 0o600))
+		output := f.expectCommand(0, "", "audit decisions --json "+path+" "+path)
+		testutil.RequireEqual(t, "the count of decisions", strings.Count(output, "NO_GRANT"), 4)
+		testutil.RequireEqual(t, "the count of warnings", strings.Count(output, "incomplete"), 4)
+	}
+}

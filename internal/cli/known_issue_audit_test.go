@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -22,24 +20,6 @@ import (
 	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/cli"
 )
-
-// Over 64 KiB of zeros in a decision log, which a power loss can leave, hide all decisions from "audit decisions".
-func TestKnownIssueZerosInADecisionLogHideAllDecisions(t *testing.T) {
-	f := newApplyFixture(t)
-	const lineFormat = `{"subject": "job", "resource": %q, "reason": "NO_GRANT"}` + "\n"
-	log := fmt.Sprintf(lineFormat, "earlier") + strings.Repeat("\x00", 128<<10) + "\n" + fmt.Sprintf(lineFormat, "later")
-	path := filepath.Join(t.TempDir(), "decisions.jsonl")
-	testutil.RequireNoError(t, os.WriteFile(path, []byte(log), 0o600))
-	var output strings.Builder
-	exitCode := cli.Run([]string{"audit", "decisions", "--json", path, "--plaintext", "--endpoint", f.address},
-		strings.NewReader(""), &output, &output)
-	testutil.ExpectFailure(t, "token too long", func() error {
-		if exitCode != 0 || !strings.Contains(output.String(), `"earlier"`) || !strings.Contains(output.String(), `"later"`) {
-			return fmt.Errorf("exit code = %d and output = %q, expected 0 and both decisions", exitCode, output.String())
-		}
-		return nil
-	})
-}
 
 // The test server refuses a past lookup once its time is over an hour after a removal that cascades.
 func TestKnownIssueTestServerRefusesAPastLookupAfterAnHour(t *testing.T) {

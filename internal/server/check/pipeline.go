@@ -107,6 +107,7 @@ func (p *Pipeline) DecideChecks(
 	allowPending bool,
 ) *apierror.Error {
 	if err := addCheckMemory(request, len(batch.Checks)); err != nil {
+		p.logChecks(batch, err)
 		return err
 	}
 	if !p.tryChecks(ctx, request, batch) && (!allowPending || !p.decideUndelayedChecks(ctx, request, batch) || !markPending(batch.Checks)) {
@@ -114,6 +115,7 @@ func (p *Pipeline) DecideChecks(
 	}
 	for index := range batch.Checks {
 		if err := batch.Checks[index].Err; err != nil {
+			p.logChecks(batch, err)
 			return err
 		}
 	}
@@ -271,14 +273,19 @@ func (p *Pipeline) RecordChecks(batch *protocol.CheckBatch) {
 		p.hasNewChecks.Store(true)
 	}
 	p.Metrics.CountChecks(batch.Checks)
+	p.logChecks(batch, nil)
+}
+
+// logChecks adds the checks of batch to the decision log. callError, unless nil, is the answer to all of them.
+func (p *Pipeline) logChecks(batch *protocol.CheckBatch, callError *apierror.Error) {
 	if p.DecisionLog == nil {
 		return
 	}
 	p.DecisionLog.AddDecisions(len(batch.Checks), func(position int) decisionlog.Decision {
 		check := &batch.Checks[position]
 		decision := decisionlog.Decision{Caller: batch.Caller.GetSubject(), Query: check.Query}
-		if check.Err != nil {
-			decision.Reason = check.Err.Reason
+		if err := cmp.Or(callError, check.Err); err != nil {
+			decision.Reason = err.Reason
 		} else {
 			decision.Reason, decision.GrantID = pb.Reason_name[int32(check.Decision.Reason)], check.Decision.GrantID
 			decision.Index, decision.Interval = check.Index, check.Interval

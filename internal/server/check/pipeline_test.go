@@ -2,12 +2,18 @@ package check
 
 import (
 	"context"
+	"log/slog"
+	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
+	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/base/testutil"
+	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/protocol"
 	"polaris.example/grantd/internal/server/admission"
+	"polaris.example/grantd/internal/server/decisionlog"
 )
 
 // countingBackend decides every check at its first attempt.
@@ -62,4 +68,19 @@ func TestSingleCheckOfACallerWithABacklogWaitsForAProcessor(t *testing.T) {
 	testutil.WaitUntil(t, time.Minute, "the caller has a backlog", func() bool { return startRequest().HasBacklog() })
 	tryCheck()
 	testutil.RequireEqual(t, "attempts with a backlog", backend.attemptCount, 1)
+}
+
+func TestDecisionLogHasTheChecksOfAFailedCall(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "decisions.jsonl")
+	log, err := decisionlog.Open(path, slog.New(slog.DiscardHandler))
+	testutil.RequireNoError(t, err)
+	p := &Pipeline{Backend: &countingBackend{}, Admission: admission.NewController(1, admission.GetDefaultMemoryBytes(1)), DecisionLog: log}
+	request, _ := p.Admission.StartRequest("user:alice", admission.Check)
+	defer request.Finish()
+	batch := &protocol.CheckBatch{Checks: []protocol.Check{{Decided: true, Decision: model.Decision{Reason: pb.Reason_ALLOWED}}, {}}}
+	testutil.RequireEqual(t, "the error", p.DecideChecks(t.Context(), &request, batch, false), errShedCheck)
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	log.Run(ctx)
+	testutil.RequireEqual(t, "the lines with the error", strings.Count(testutil.ReadFile(t, path), errShedCheck.Reason), 2)
 }

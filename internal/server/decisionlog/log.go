@@ -3,6 +3,7 @@ package decisionlog
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -10,11 +11,13 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
 
+	"polaris.example/grantd/internal/base/durable"
 	"polaris.example/grantd/internal/model"
 )
 
@@ -84,16 +87,35 @@ type Log struct {
 	draining      decisionBuffer
 	reportedCount uint64
 	isFailing     bool
+	syncedFile    fs.FileInfo
+	sync          func(*os.File) error
 }
 
 // Open fails if path cannot be written. Call Run on the result.
 func Open(path string, logger *slog.Logger) (*Log, error) {
-	log := &Log{path: path, logger: logger}
-	err := log.writeFile()
+	log := &Log{path: path, logger: logger, sync: (*os.File).Sync}
+	err := cmp.Or(terminateLastLine(path), log.writeFile())
 	if errors.Is(err, syscall.EROFS) || errors.Is(err, fs.ErrNotExist) {
 		err = fmt.Errorf("%w; the directory must exist, and under systemd be in the unit's LogsDirectory= or ReadWritePaths=", err)
 	}
 	return log, err
+}
+
+// terminateLastLine ends a line that a crash has left incomplete, so that the next decision is not joined to it.
+func terminateLastLine(path string) error {
+	information, err := os.Stat(path)
+	if err != nil || !information.Mode().IsRegular() || information.Size() == 0 {
+		return nil //nolint:nilerr // writeFile reports an unusable path.
+	}
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_APPEND, 0)
+	if err != nil {
+		return nil //nolint:nilerr // The file may be writable without being readable.
+	}
+	lastByte := []byte{'\n'}
+	if _, _ = file.ReadAt(lastByte, information.Size()-1); lastByte[0] != '\n' {
+		_, err = file.WriteString("\n")
+	}
+	return errors.Join(err, file.Close())
 }
 
 // GetDroppedCount returns the number of decisions that are missing from the file.
@@ -182,11 +204,24 @@ func (l *Log) writeFile() error {
 	if droppedCount > l.reportedCount {
 		_ = encoder.Encode(map[string]uint64{"dropped_count": droppedCount - l.reportedCount})
 	}
-	if err := errors.Join(output.Flush(), file.Close()); err != nil {
+	if err := errors.Join(output.Flush(), l.syncFile(file), file.Close()); err != nil {
 		return fmt.Errorf("write the decision log: %w", err)
 	}
 	l.reportedCount = droppedCount
 	return nil
+}
+
+// syncFile makes the lines of file durable, and its name if the last call got another file. It ignores a pipe or a device.
+func (l *Log) syncFile(file *os.File) error {
+	information, err := file.Stat()
+	if err != nil || !information.Mode().IsRegular() {
+		return err
+	}
+	if !os.SameFile(information, l.syncedFile) {
+		_ = durable.SyncDirectory(filepath.Dir(l.path)) // That needs the permission to read the directory, which the log does not.
+		l.syncedFile = information
+	}
+	return l.sync(file)
 }
 
 // lineWriter never divides a line between two writes, because a replica and its check process append to one file.

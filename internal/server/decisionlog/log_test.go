@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/model"
 )
 
@@ -103,4 +104,25 @@ func TestLineHasTheTraceIDAndNoOtherKeyOfTheContext(t *testing.T) {
 	if lines := readLines(t, log); len(lines) != 1 || !strings.HasSuffix(lines[0], `"index":7,"trace_id":"4bf9\n2f"}`) {
 		t.Errorf("the log has %q, expected one line that ends with the trace ID", lines)
 	}
+}
+
+func TestFlushSyncsTheLinesThatItHasWritten(t *testing.T) {
+	log := openTestLog(t)
+	var syncedContent []byte
+	log.sync = func(file *os.File) (err error) {
+		syncedContent, err = os.ReadFile(file.Name())
+		return err
+	}
+	log.AddDecisions(2, getTestDecision)
+	log.flushDecisions()
+	testutil.RequireEqual(t, "the count of synced lines", strings.Count(string(syncedContent), "\n"), 2)
+}
+
+func TestFirstDecisionAfterACrashHasItsOwnLine(t *testing.T) {
+	log := openTestLog(t)
+	testutil.RequireNoError(t, os.WriteFile(log.path, []byte(`{"subject": "al`), 0o600))
+	log, err := Open(log.path, log.logger)
+	testutil.RequireNoError(t, err)
+	log.AddDecisions(1, getTestDecision)
+	testutil.RequireEqual(t, "the line count", len(readLines(t, log)), 2)
 }
