@@ -82,7 +82,12 @@ func (c *Client) GetStatus(ctx context.Context) (*pb.GetStatusResponse, error) {
 // more disks are old, empty or unverified. It selects the replica as [Client.GetStatus] does. The
 // client's certificate must have that replica's RecoverySubject, or be the one that a restore named.
 func (c *Client) AcceptDataLoss(ctx context.Context) error {
-	_, err := callEachOnce[pb.AcceptDataLossResponse](ctx, c, pb.AdminService_AcceptDataLoss_FullMethodName, &pb.AcceptDataLossRequest{})
+	return c.AcceptDataLossWithRecord(ctx, &pb.AcceptDataLossRequest{})
+}
+
+// AcceptDataLossWithRecord is [Client.AcceptDataLoss] with a trust record that the disks may lack.
+func (c *Client) AcceptDataLossWithRecord(ctx context.Context, request *pb.AcceptDataLossRequest) error {
+	_, err := callEachOnce[pb.AcceptDataLossResponse](ctx, c, pb.AdminService_AcceptDataLoss_FullMethodName, request)
 	return err
 }
 

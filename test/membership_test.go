@@ -194,13 +194,15 @@ func TestMembershipChangesOnline(t *testing.T) {
 
 	t.Log("replace a voter whose old machine keeps running")
 	oldAddress := d.loadDescription().Nodes[0].GRPCAddress
-	replacement := d.changeNode("replace", "a1", "--host", reserveHost(t))
+	expectCommandFailure(t, "still runs", "node", "replace", "a1", "--output", filepath.Join(t.TempDir(), "a1"), "--directory", d.directory)
+	replacement := d.changeNode("replace", "a1", "--host", reserveHost(t), "--compromised")
 	expectCommandFailure(
 		t,
 		"refusing to overwrite",
 		"node",
 		"replace",
 		"a1",
+		"--compromised",
 		"--output",
 		replacement,
 		"--operation-id",

@@ -181,6 +181,12 @@ func TestClientsRefuseTheServerKeyOfAMachineThatWasReplacedWithoutAQuorum(t *tes
 	words := strings.Fields(output)
 	retry := slices.Concat(replacement, []string{"--operation-id", words[len(words)-1]})
 	d.waitForCommand(0, "is pending", retry...)
+	for _, name := range []string{"b1", "b2"} {
+		d.machines[name].replica.Stop(t, syscall.SIGKILL)
+	}
+	for _, name := range []string{"b1", "b2"} {
+		d.machines[name].replica = d.startProcess(d.machines[name].directory, "serve")
+	}
 	d.waitForCommand(0, "pending", "node", "list", "--node", "b1")
 	for _, name := range []string{"a2", "c1"} {
 		d.machines[name].replica = d.startProcess(d.machines[name].directory, "serve")

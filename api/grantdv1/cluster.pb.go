@@ -864,7 +864,11 @@ func (*StageNodeResponse) Descriptor() ([]byte, []int) {
 }
 
 type AcceptDataLossRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The newest committed record that the operator has. The cluster continues from it, unless a voter has a newer one.
+	TrustRecord *TrustRecord `protobuf:"bytes,1,opt,name=trust_record,json=trustRecord,proto3" json:"trust_record,omitempty"`
+	// The cluster of trust_record. A replica of another cluster ignores that record.
+	ClusterId     string `protobuf:"bytes,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -897,6 +901,20 @@ func (x *AcceptDataLossRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use AcceptDataLossRequest.ProtoReflect.Descriptor instead.
 func (*AcceptDataLossRequest) Descriptor() ([]byte, []int) {
 	return file_grantd_v1_cluster_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *AcceptDataLossRequest) GetTrustRecord() *TrustRecord {
+	if x != nil {
+		return x.TrustRecord
+	}
+	return nil
+}
+
+func (x *AcceptDataLossRequest) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
 }
 
 type AcceptDataLossResponse struct {
@@ -2647,8 +2665,11 @@ const file_grantd_v1_cluster_proto_rawDesc = "" +
 	"\x13expected_generation\x18\x04 \x01(\x04R\x12expectedGeneration\x12;\n" +
 	"\vserver_keys\x18\x05 \x01(\v2\x1a.grantd.v1.ServerKeyChangeR\n" +
 	"serverKeys\"\x13\n" +
-	"\x11StageNodeResponse\"\x17\n" +
-	"\x15AcceptDataLossRequest\"\x18\n" +
+	"\x11StageNodeResponse\"q\n" +
+	"\x15AcceptDataLossRequest\x129\n" +
+	"\ftrust_record\x18\x01 \x01(\v2\x16.grantd.v1.TrustRecordR\vtrustRecord\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x02 \x01(\tR\tclusterId\"\x18\n" +
 	"\x16AcceptDataLossResponse\"\x15\n" +
 	"\x13ConfirmDisksRequest\"\x16\n" +
 	"\x14ConfirmDisksResponse\"F\n" +
@@ -2874,44 +2895,45 @@ var file_grantd_v1_cluster_proto_depIdxs = []int32{
 	6,  // 9: grantd.v1.RemoveNodeRequest.server_keys:type_name -> grantd.v1.ServerKeyChange
 	3,  // 10: grantd.v1.StageNodeRequest.node:type_name -> grantd.v1.Node
 	6,  // 11: grantd.v1.StageNodeRequest.server_keys:type_name -> grantd.v1.ServerKeyChange
-	29, // 12: grantd.v1.GetStatusResponse.time_floor:type_name -> google.protobuf.Timestamp
-	30, // 13: grantd.v1.GetStatusResponse.error:type_name -> grantd.v1.Error
-	31, // 14: grantd.v1.GetStatusResponse.interval:type_name -> grantd.v1.Interval
-	32, // 15: grantd.v1.GetStatusResponse.lease_remaining:type_name -> google.protobuf.Duration
-	22, // 16: grantd.v1.GetStatusResponse.nodes:type_name -> grantd.v1.NodeStatus
-	25, // 17: grantd.v1.GetStatusResponse.membership:type_name -> grantd.v1.MembershipStatus
-	4,  // 18: grantd.v1.GetStatusResponse.trust_record:type_name -> grantd.v1.TrustRecord
-	23, // 19: grantd.v1.GetStatusResponse.proof:type_name -> grantd.v1.ProofStatus
-	29, // 20: grantd.v1.GetStatusResponse.last_log_floor:type_name -> google.protobuf.Timestamp
-	29, // 21: grantd.v1.GetStatusResponse.server_certificate_expires_at:type_name -> google.protobuf.Timestamp
-	29, // 22: grantd.v1.GetStatusResponse.ca_certificate_expires_at:type_name -> google.protobuf.Timestamp
-	31, // 23: grantd.v1.GetStatusResponse.witness_interval:type_name -> grantd.v1.Interval
-	21, // 24: grantd.v1.GetStatusResponse.authorities:type_name -> grantd.v1.AuthorityStatus
-	20, // 25: grantd.v1.GetStatusResponse.audit_archive:type_name -> grantd.v1.AuditArchiveStatus
-	19, // 26: grantd.v1.GetStatusResponse.log_archive:type_name -> grantd.v1.LogArchiveStatus
-	18, // 27: grantd.v1.GetStatusResponse.resources:type_name -> grantd.v1.ResourceStatus
-	32, // 28: grantd.v1.GetStatusResponse.max_clock_uncertainty:type_name -> google.protobuf.Duration
-	32, // 29: grantd.v1.GetStatusResponse.running_sync_duration:type_name -> google.protobuf.Duration
-	17, // 30: grantd.v1.GetStatusResponse.peer_statuses:type_name -> grantd.v1.GetStatusResponse
-	29, // 31: grantd.v1.AuditArchiveStatus.oldest_time:type_name -> google.protobuf.Timestamp
-	29, // 32: grantd.v1.AuthorityStatus.expires_at:type_name -> google.protobuf.Timestamp
-	32, // 33: grantd.v1.AuthorityStatus.idle_duration:type_name -> google.protobuf.Duration
-	3,  // 34: grantd.v1.NodeStatus.node:type_name -> grantd.v1.Node
-	31, // 35: grantd.v1.NodeStatus.interval:type_name -> grantd.v1.Interval
-	3,  // 36: grantd.v1.NodeStatus.committed_node:type_name -> grantd.v1.Node
-	3,  // 37: grantd.v1.NodeStatus.rejected_node:type_name -> grantd.v1.Node
-	1,  // 38: grantd.v1.ProofStatus.kind:type_name -> grantd.v1.ProofStatus.Kind
-	24, // 39: grantd.v1.ProofStatus.confirmers:type_name -> grantd.v1.ConfirmerStatus
-	2,  // 40: grantd.v1.ConfirmerStatus.state:type_name -> grantd.v1.ConfirmerStatus.State
-	32, // 41: grantd.v1.ConfirmerStatus.round_trip:type_name -> google.protobuf.Duration
-	29, // 42: grantd.v1.TrustRecord.Revision.time_floor:type_name -> google.protobuf.Timestamp
-	26, // 43: grantd.v1.TrustRecord.Machine.last_change:type_name -> grantd.v1.TrustRecord.Revision
-	0,  // 44: grantd.v1.TrustRecord.Authority.state:type_name -> grantd.v1.TrustRecord.Authority.State
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	4,  // 12: grantd.v1.AcceptDataLossRequest.trust_record:type_name -> grantd.v1.TrustRecord
+	29, // 13: grantd.v1.GetStatusResponse.time_floor:type_name -> google.protobuf.Timestamp
+	30, // 14: grantd.v1.GetStatusResponse.error:type_name -> grantd.v1.Error
+	31, // 15: grantd.v1.GetStatusResponse.interval:type_name -> grantd.v1.Interval
+	32, // 16: grantd.v1.GetStatusResponse.lease_remaining:type_name -> google.protobuf.Duration
+	22, // 17: grantd.v1.GetStatusResponse.nodes:type_name -> grantd.v1.NodeStatus
+	25, // 18: grantd.v1.GetStatusResponse.membership:type_name -> grantd.v1.MembershipStatus
+	4,  // 19: grantd.v1.GetStatusResponse.trust_record:type_name -> grantd.v1.TrustRecord
+	23, // 20: grantd.v1.GetStatusResponse.proof:type_name -> grantd.v1.ProofStatus
+	29, // 21: grantd.v1.GetStatusResponse.last_log_floor:type_name -> google.protobuf.Timestamp
+	29, // 22: grantd.v1.GetStatusResponse.server_certificate_expires_at:type_name -> google.protobuf.Timestamp
+	29, // 23: grantd.v1.GetStatusResponse.ca_certificate_expires_at:type_name -> google.protobuf.Timestamp
+	31, // 24: grantd.v1.GetStatusResponse.witness_interval:type_name -> grantd.v1.Interval
+	21, // 25: grantd.v1.GetStatusResponse.authorities:type_name -> grantd.v1.AuthorityStatus
+	20, // 26: grantd.v1.GetStatusResponse.audit_archive:type_name -> grantd.v1.AuditArchiveStatus
+	19, // 27: grantd.v1.GetStatusResponse.log_archive:type_name -> grantd.v1.LogArchiveStatus
+	18, // 28: grantd.v1.GetStatusResponse.resources:type_name -> grantd.v1.ResourceStatus
+	32, // 29: grantd.v1.GetStatusResponse.max_clock_uncertainty:type_name -> google.protobuf.Duration
+	32, // 30: grantd.v1.GetStatusResponse.running_sync_duration:type_name -> google.protobuf.Duration
+	17, // 31: grantd.v1.GetStatusResponse.peer_statuses:type_name -> grantd.v1.GetStatusResponse
+	29, // 32: grantd.v1.AuditArchiveStatus.oldest_time:type_name -> google.protobuf.Timestamp
+	29, // 33: grantd.v1.AuthorityStatus.expires_at:type_name -> google.protobuf.Timestamp
+	32, // 34: grantd.v1.AuthorityStatus.idle_duration:type_name -> google.protobuf.Duration
+	3,  // 35: grantd.v1.NodeStatus.node:type_name -> grantd.v1.Node
+	31, // 36: grantd.v1.NodeStatus.interval:type_name -> grantd.v1.Interval
+	3,  // 37: grantd.v1.NodeStatus.committed_node:type_name -> grantd.v1.Node
+	3,  // 38: grantd.v1.NodeStatus.rejected_node:type_name -> grantd.v1.Node
+	1,  // 39: grantd.v1.ProofStatus.kind:type_name -> grantd.v1.ProofStatus.Kind
+	24, // 40: grantd.v1.ProofStatus.confirmers:type_name -> grantd.v1.ConfirmerStatus
+	2,  // 41: grantd.v1.ConfirmerStatus.state:type_name -> grantd.v1.ConfirmerStatus.State
+	32, // 42: grantd.v1.ConfirmerStatus.round_trip:type_name -> google.protobuf.Duration
+	29, // 43: grantd.v1.TrustRecord.Revision.time_floor:type_name -> google.protobuf.Timestamp
+	26, // 44: grantd.v1.TrustRecord.Machine.last_change:type_name -> grantd.v1.TrustRecord.Revision
+	0,  // 45: grantd.v1.TrustRecord.Authority.state:type_name -> grantd.v1.TrustRecord.Authority.State
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_grantd_v1_cluster_proto_init() }

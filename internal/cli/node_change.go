@@ -110,17 +110,19 @@ func newNodeReplaceCommand() *cobra.Command {
 The cluster refuses the old machine's keys at once, and the SDK its server key
 once it has fetched the change. The new machine gets the settings of the running
 nodes, and fetches the state by itself. Without --host it has the old address.
+Stop a voter's old machine first.
 
 Without a quorum, the replacement of up to two voters that are gone stays pending
 until a leader commits it. To learn a pending or unknown outcome, repeat the
 command with the same --output and its --operation-id.`,
 		Example: "  grantd node replace b2 --host 10.0.2.9 --output b2 --directory prod",
 	}
+	isCompromised := command.Flags().Bool("compromised", false, "replace a voter although it still runs, because you cannot stop it")
 	address, outputDirectory := addHostFlag(command), addOutputFlag(command)
 	zone, hostClock := addZoneFlag(command), addHostClockFlag(command)
 	addServerNameFlag(command)
 	return newNodeChangeCommand(command, func(ctx context.Context, s *session, request admin.NodeRequest) error {
-		request.Zone, request.HostClock = *zone, *hostClock
+		request.Zone, request.HostClock, request.IsCompromised = *zone, *hostClock, *isCompromised
 		result, err := s.cluster.ReplaceNode(ctx, request, *address, *outputDirectory)
 		if err != nil {
 			return err
@@ -128,7 +130,7 @@ command with the same --output and its --operation-id.`,
 		summary := fmt.Sprintf("Replaced %s. Copy %s to %s.", request.Name, *outputDirectory, result.Host)
 		if result.Write == nil {
 			return s.printNodeResult(result,
-				fmt.Sprintf("The replacement of %s is pending: the cluster has no quorum, so %s hold it in memory until a leader commits it.",
+				fmt.Sprintf("The replacement of %s is pending: the cluster has no quorum, so %s hold it until a leader commits it.",
 					request.Name, strings.Join(result.StagedOn, ", ")),
 				fmt.Sprintf("Copy %s to %s.", *outputDirectory, result.Host), nodeStartInstructions,
 				"Once the cluster serves, repeat this command with --operation-id. It succeeds only if the replacement is committed.")

@@ -65,6 +65,9 @@ type Config struct {
 
 // NodeOptions is what a Node starts from.
 type NodeOptions struct {
+	// SaveStagedNodes gets the pending replacements whenever they change, and must not block. StagedNodes is what it has last stored.
+	SaveStagedNodes func([]*wire.StagedNode)
+	StagedNodes     []*wire.StagedNode
 	Config
 	Environment Environment
 	// Disk must have been opened with state.Options.Incarnation set to Incarnation.
@@ -167,7 +170,7 @@ func NewNode(options NodeOptions) *Node {
 	n.Checker, n.views = check.NewChecker(options.Environment.ReadClocks, n.roundRequests)
 	n.parent.node = n
 	n.diskWork = localdisk.NewScheduler(n.disk, n.tick)
-	n.driver, n.trust = newRecoveryDriver(n), newTrustDriver(n)
+	n.driver, n.trust = newRecoveryDriver(n), newTrustDriver(n, options)
 	n.links = newLinkTable(options)
 	n.clocks = newTimekeeper(options, n.links.Table)
 	n.adoptDiskState()

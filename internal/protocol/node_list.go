@@ -23,6 +23,9 @@ type trustDriver struct {
 	node         *Node
 	records      trustsync.Tracker
 	replacements trustsync.Replacements
+	// savedMessages are the pending replacements that saveMessages has got last.
+	savedMessages []*wire.StagedNode
+	saveMessages  func([]*wire.StagedNode)
 	// peerVersions has the version in each peer's last heartbeat within this trustInterval.
 	peerVersions map[string]trust.Version
 	// isCommitting is true while the write of a replacement has no result.
@@ -31,10 +34,14 @@ type trustDriver struct {
 	minOperationTime model.Time
 }
 
-func newTrustDriver(n *Node) *trustDriver {
+func newTrustDriver(n *Node, options NodeOptions) *trustDriver {
 	d := &trustDriver{node: n, peerVersions: map[string]trust.Version{}}
+	d.savedMessages, d.saveMessages = options.StagedNodes, options.SaveStagedNodes
 	d.records.Adopt(trustsync.Copy{Record: &pb.TrustRecord{Nodes: n.config.Nodes}, Floor: max(0, model.NewTime(n.config.NodesAsOf))}, 0)
 	d.records.Adopt(trustsync.Copy{Record: n.config.TrustRecord}, 0)
+	for _, staged := range options.StagedNodes {
+		d.replacements.Add(d.records.GetRecord(), staged)
+	}
 	return d
 }
 
@@ -121,6 +128,7 @@ func (d *trustDriver) updateNodes() {
 	}
 	d.replacements.RemoveCommitted(n.summary.Trust)
 	record := d.records.GetRecord()
+	d.saveReplacements(record)
 	if nodes := d.replacements.ListNodes(record); !slices.Equal(nodes, n.nodes) {
 		d.discardRepliesOfChangedNodes(nodes)
 		n.nodes = nodes

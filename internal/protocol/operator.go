@@ -1,9 +1,11 @@
 package protocol
 
 import (
+	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/protocol/membership"
 	"polaris.example/grantd/internal/protocol/recovery"
+	"polaris.example/grantd/internal/state"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -36,6 +38,25 @@ func (n *Node) AcceptDataLoss(caller *wire.Caller) *apierror.Error {
 	n.driver.recovery.AcceptLoss(local, caller)
 	n.logger.Warn("data loss accepted", "caller", caller.Subject)
 	return nil
+}
+
+// AcceptDataLossWithRecord is AcceptDataLoss, and then adopts the trust record of request.
+// The recovery certificate may choose that record, because it becomes the cluster's only admin.
+func (n *Node) AcceptDataLossWithRecord(caller *wire.Caller, request *pb.AcceptDataLossRequest) *apierror.Error {
+	record := request.GetTrustRecord()
+	if request.GetClusterId() != n.config.ClusterID || record.GetGeneration() == 0 {
+		return n.AcceptDataLoss(caller)
+	}
+	for _, node := range record.Nodes {
+		if failure := state.ValidateWrite(n.trust.newReplacementWrite(&wire.StagedNode{Node: node})); failure != nil {
+			return apierror.NewInvalid("trust_record", "has an invalid node: %s", failure.Message)
+		}
+	}
+	failure := n.AcceptDataLoss(caller)
+	if failure == nil {
+		n.AdoptTrustRecord(record)
+	}
+	return failure
 }
 
 // ConfirmDisks lets a cold start proceed whose disks are unverified, or fenced voters trust each other.

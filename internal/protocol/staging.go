@@ -82,6 +82,15 @@ func (d *trustDriver) addReplacements(messages ...*wire.StagedNode) {
 	}
 }
 
+// saveReplacements stores the replacements that apply to record, so that they outlast a restart of all nodes.
+func (d *trustDriver) saveReplacements(record *pb.TrustRecord) {
+	messages := d.replacements.ListMessages(record)
+	if !slices.EqualFunc(messages, d.savedMessages, func(x, y *wire.StagedNode) bool { return proto.Equal(x, y) }) {
+		d.savedMessages = messages
+		d.saveMessages(messages)
+	}
+}
+
 // commitReplacement lets a leader propose one pending replacement at a time.
 func (d *trustDriver) commitReplacement() {
 	n := d.node

@@ -20,6 +20,9 @@ func (e processEnvironment) NewReader() *queries.Reader {
 
 // serveTransfer answers a peer's request for the state, for audit segments or for the status.
 func (r *Replica) serveTransfer(writer io.Writer, request *wire.TransferRequest) error {
+	if request.GetCaller() != nil {
+		return r.writeAuthentication(writer, request.Caller)
+	}
 	if request.GetIsStatus() {
 		return r.writeStatus(writer)
 	}

@@ -144,8 +144,10 @@ func (r *Replica) GetSummary() *tables.Summary { return r.node.GetView().GetSumm
 func (r *Replica) GetTimeBounds() model.TimeBounds { return r.node.GetTimeBounds() }
 
 // AcceptDataLoss lets a cold start proceed although three or more disks are old, empty or unverified.
-func (r *Replica) AcceptDataLoss(caller *wire.Caller) error {
-	return r.runRecoveryCall((*protocol.Node).AcceptDataLoss, caller)
+func (r *Replica) AcceptDataLoss(caller *wire.Caller, request *pb.AcceptDataLossRequest) error {
+	return r.runRecoveryCall(func(node *protocol.Node, caller *wire.Caller) *apierror.Error {
+		return node.AcceptDataLossWithRecord(caller, request)
+	}, caller)
 }
 
 // ConfirmDisks lets a cold start proceed whose disks are unverified.
@@ -169,7 +171,7 @@ func (r *Replica) StageNode(staged *wire.StagedNode) error {
 	if failure != nil {
 		return failure
 	}
-	return nil
+	return r.stagedNodes.writeLatest()
 }
 
 // AdoptTrustRecord makes the replica use the committed record if it is the newest that the replica knows.

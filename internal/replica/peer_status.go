@@ -60,7 +60,7 @@ func (r *Replica) CollectPeerStatuses() (statuses []*pb.GetStatusResponse) {
 		var transfers sync.WaitGroup
 		for index, peer := range own.GetNodes() {
 			if name := peer.GetNode().GetName(); name != own.GetNode() && peer.GetReachable() {
-				transfers.Go(func() { exchange.encodedStatuses[index] = r.fetchPeerStatus(name) })
+				transfers.Go(func() { exchange.encodedStatuses[index] = r.fetchPeerStatus(r.ctx, name, nil) })
 			}
 		}
 		transfers.Wait()
@@ -77,10 +77,11 @@ func (r *Replica) CollectPeerStatuses() (statuses []*pb.GetStatusResponse) {
 }
 
 // fetchPeerStatus returns nil after any failure, because a missing status is itself the result to report.
-func (r *Replica) fetchPeerStatus(node string) []byte {
-	ctx, cancel := context.WithTimeout(r.ctx, peerStatusTimeout)
+// caller, which may be nil, is that of TransferRequest.
+func (r *Replica) fetchPeerStatus(ctx context.Context, node string, caller *wire.Caller) []byte {
+	ctx, cancel := context.WithTimeout(ctx, peerStatusTimeout)
 	defer cancel()
-	stream, err := r.transport.OpenTransfer(ctx, node, &wire.TransferRequest{IsStatus: true})
+	stream, err := r.transport.OpenTransfer(ctx, node, &wire.TransferRequest{IsStatus: true, Caller: caller})
 	if err != nil {
 		return nil
 	}

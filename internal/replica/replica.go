@@ -84,7 +84,10 @@ type Replica struct {
 	logArchiver  *logarchive.Archiver
 	checkProcess CheckProcess
 	peerStatuses peerStatusExchange
+	stagedNodes  stagedNodeFile
 	config       protocol.Config
+	// peerVerdicts maps an encoded caller to a function that returns the result of its latest AuthenticateByPeers.
+	peerVerdicts sync.Map
 	// finalReleasedIndex is 0 until the last event of Stop, after which the log no longer changes.
 	finalReleasedIndex atomic.Uint64
 	// confirmers is nil before StartConfirmations.
@@ -165,6 +168,7 @@ func Start(options Options) (*Replica, error) {
 	r.node = protocol.NewNode(protocol.NodeOptions{
 		Config: options.Config, Environment: processEnvironment{r}, Disk: disk, Links: options.Witness.ReadLinks(),
 		Incarnation: incarnation, Mark: mark, SavedMark: savedMark, Random: random, Verify: evidence.VerifyEd25519, RoundRequests: roundRequests,
+		StagedNodes: r.loadStagedNodes(options.Resources.Directory), SaveStagedNodes: r.saveStagedNodes,
 	})
 	if options.CheckProcess != nil {
 		r.checkProcess = options.CheckProcess

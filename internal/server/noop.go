@@ -84,10 +84,13 @@ func (NoopBackend) GetTimeBounds() model.TimeBounds { return model.TimeBounds{Is
 func (NoopBackend) ConfirmDisks(*wire.Caller) error { return errNoState }
 
 // AcceptDataLoss refuses.
-func (NoopBackend) AcceptDataLoss(*wire.Caller) error { return errNoState }
+func (NoopBackend) AcceptDataLoss(*wire.Caller, *pb.AcceptDataLossRequest) error { return errNoState }
 
 // ServeStatus does nothing, because there are no peers.
 func (NoopBackend) ServeStatus(func() *pb.GetStatusResponse) {}
+
+// AuthenticateByPeers refuses nobody, because there are no peers.
+func (NoopBackend) AuthenticateByPeers(*wire.Caller) *apierror.Error { return nil }
 
 // CollectPeerStatuses returns none.
 func (NoopBackend) CollectPeerStatuses() []*pb.GetStatusResponse { return nil }

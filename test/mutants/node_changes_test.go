@@ -127,6 +127,18 @@ var nodeChangeMutants = []mutant{
 		expectedFailure: `of the lost history`,
 	},
 	{
+		name:            "a data loss ignores the operator's trust record",
+		edits:           []edit{{"protocol/operator.go", "n.AdoptTrustRecord(record)", ""}},
+		scenario:        "TestDataLossContinuesFromTheOperatorsTrustRecord",
+		expectedFailure: `expected only key 2`,
+	},
+	{
+		name:            "a restart drops a pending replacement",
+		edits:           []edit{{"protocol/staging.go", "d.saveMessages(messages)", ""}},
+		scenario:        "TestStagedReplacementIsCommitted/all_nodes_restart",
+		expectedFailure: `the commit of the replacement`,
+	},
+	{
 		name:            "pending replacement ignores its generation",
 		edits:           []edit{{"protocol/trustsync/replacement.go", ":= r.maxGeneration > 0 &&", ":= false &&"}},
 		scenario:        "TestPendingReplacementAppliesToItsMachineWhateverKeysThatHas",

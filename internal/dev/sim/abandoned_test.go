@@ -23,7 +23,7 @@ func (s scenario) requireQuarantine() *wire.Caller {
 	if s.hasConstantIssueTime {
 		caller.NotBeforeUnixNanos = int64(startTime.Add(-time.Hour))
 	}
-	if failure := operator.process.node.AcceptDataLoss(caller); failure != nil {
+	if failure := operator.process.node.AcceptDataLossWithRecord(caller, s.acceptanceRequest); failure != nil {
 		s.t.Fatal(failure)
 	}
 	if s.afterConsent != nil {

@@ -9,6 +9,7 @@ import (
 	"polaris.example/grantd/internal/replica/witness"
 	"polaris.example/grantd/internal/storage"
 	"polaris.example/grantd/internal/storage/memorykv"
+	"polaris.example/grantd/internal/wire"
 )
 
 // maxHonestDrift is the rate error of a healthy timebase, within the bound that package clock assumes.
@@ -46,6 +47,8 @@ type machine struct {
 	// syncedRecord, if set, is what "node sync" wrote into the configuration at syncedAt.
 	syncedRecord *pb.TrustRecord
 	syncedAt     time.Time
+	// stagedNodes is the file of pending replacements in the data directory.
+	stagedNodes []*wire.StagedNode
 
 	savedMark       savedMark
 	failsMarkWrites bool
@@ -134,7 +137,7 @@ func (m *machine) backUpDisk() { m.backups = append(m.backups, m.volume.Clone())
 // replaceDisk kills the replica and gives it a copy of volume.
 func (m *machine) replaceDisk(volume *memorykv.Volume) {
 	m.killProcess()
-	m.volume, m.diskLost = volume.Clone().Crash(m.cluster.random), true
+	m.volume, m.diskLost, m.stagedNodes = volume.Clone().Crash(m.cluster.random), true, nil
 	m.baselineLag.setUnknown()
 }
 

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"testing"
@@ -9,6 +10,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/base/testutil"
+	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/replica/witness"
 	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/wire"
@@ -171,6 +174,37 @@ func TestRecordOfALostHistoryOverridesNoLaterOne(t *testing.T) {
 	a1.process.node.AdoptTrustRecord(lostRecord)
 	if record := a1.getStatus().TrustRecord; record.GetGeneration() >= lostRecord.Generation {
 		t.Errorf("a1 uses generation %d of the lost history", record.GetGeneration())
+	}
+}
+
+func TestDataLossContinuesFromTheOperatorsTrustRecord(t *testing.T) {
+	for requestClusterID, expectedKeyByte := range map[string]byte{clusterID: 2, "another": 1} {
+		s := newScenario(t, Options{Seed: 1})
+		a1 := s.getMachine("a1")
+		for _, m := range s.machines {
+			write := s.newPutOfC1(1)
+			if entry := write.GetPutNode().Node; m.name != "c1" {
+				entry.Name, entry.Site, entry.WitnessKeys = m.name, m.node.Site, m.node.WitnessKeys
+				entry.PeerKeys = [][]byte{bytes.Repeat([]byte(m.name), 16)}
+			}
+			s.requireWrite(a1, write)
+		}
+		snapshots := s.revokeAfterSnapshots(s.machines, time.Second)
+		s.requireWrite(a1, s.newPutOfC1(2))
+		request := &pb.AcceptDataLossRequest{ClusterId: requestClusterID, TrustRecord: a1.getStatus().TrustRecord}
+		s.runFor(time.Second)
+		for index, m := range s.machines {
+			m.restoreSnapshot(snapshots[index], false)
+		}
+		s.requireCondition("a recovery subject", func() bool { return a1.getStatus().GetRecoverySubject() != "" })
+		refusal := a1.process.node.AcceptDataLossWithRecord(newCaller(adminSubject), request)
+		testutil.RequireEqual(t, "the reason for another certificate", refusal.Reason, apierror.PermissionDenied)
+		s.requireKeyOfC1(a1, 1)
+		s.acceptanceRequest = request
+		s.acceptDataLoss()
+		for _, m := range s.machines {
+			s.requireKeyOfC1(m, expectedKeyByte)
+		}
 	}
 }
 

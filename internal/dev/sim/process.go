@@ -127,6 +127,7 @@ func (m *machine) startProcess() {
 		Environment: p, Disk: disk, Incarnation: incarnation, Mark: m.witness.mark, SavedMark: m.savedMark.SavedMark,
 		Random: rand.New(rand.NewPCG(c.random.Uint64(), 0)), Verify: verifySignature, Links: m.readLinks(),
 		NewSyncGuard: c.newSyncGuard,
+		StagedNodes:  m.stagedNodes, SaveStagedNodes: func(messages []*wire.StagedNode) { m.stagedNodes = messages },
 	})
 	p.startCheckProcess()
 	p.startConfirmations()

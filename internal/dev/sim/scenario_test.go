@@ -35,6 +35,8 @@ type scenario struct {
 	hasConstantIssueTime bool
 	// afterConsent, if set, runs once the operator has accepted a data loss.
 	afterConsent func()
+	// acceptanceRequest, which may be nil, is the request that accepts a data loss.
+	acceptanceRequest *pb.AcceptDataLossRequest
 }
 
 func newScenario(t *testing.T, options Options) scenario {

@@ -75,6 +75,11 @@ func TestStagedReplacementIsCommitted(t *testing.T) {
 			s.runFor(time.Second)
 			restartProcesses(a1)
 		},
+		"all nodes restart": func(s scenario) {
+			s.network.partitionMachines(s.machines, s.machines)
+			s.stageC1(s.machines[0], time.Hour)
+			restartProcesses(s.machines...)
+		},
 		"the credential has expired": func(s scenario) {
 			s.network.partitionMachines(s.machines, s.machines)
 			s.stageC1(s.machines[0], time.Second)

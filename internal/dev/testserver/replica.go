@@ -197,11 +197,12 @@ func (r *replica) GetTimeBounds() model.TimeBounds {
 	return model.TimeBounds{Interval: r.refreshView(), IsConfirmed: true}
 }
 
-func (*replica) ObserveCaller(*clock.CallerTimebase, int64) clock.Stamp { return clock.Stamp{} }
-func (*replica) ConfirmReadiness(context.Context) *apierror.Error       { return nil }
-func (*replica) GetReadiness() *apierror.Error                          { return nil }
-func (*replica) ServeStatus(func() *pb.GetStatusResponse)               {}
-func (*replica) CollectPeerStatuses() []*pb.GetStatusResponse           { return nil }
-func (*replica) StageNode(*wire.StagedNode) error                       { return errNoCluster }
-func (*replica) AcceptDataLoss(*wire.Caller) error                      { return errNoCluster }
-func (*replica) ConfirmDisks(*wire.Caller) error                        { return errNoCluster }
+func (*replica) ObserveCaller(*clock.CallerTimebase, int64) clock.Stamp       { return clock.Stamp{} }
+func (*replica) ConfirmReadiness(context.Context) *apierror.Error             { return nil }
+func (*replica) GetReadiness() *apierror.Error                                { return nil }
+func (*replica) ServeStatus(func() *pb.GetStatusResponse)                     {}
+func (*replica) AuthenticateByPeers(*wire.Caller) *apierror.Error             { return nil }
+func (*replica) CollectPeerStatuses() []*pb.GetStatusResponse                 { return nil }
+func (*replica) StageNode(*wire.StagedNode) error                             { return errNoCluster }
+func (*replica) AcceptDataLoss(*wire.Caller, *pb.AcceptDataLossRequest) error { return errNoCluster }
+func (*replica) ConfirmDisks(*wire.Caller) error                              { return errNoCluster }

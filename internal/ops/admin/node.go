@@ -118,6 +118,11 @@ func (c *Cluster) ReplaceNode(ctx context.Context, request NodeRequest, address,
 	if err := requireMajorityWithout(node, change.status); err != nil {
 		return nil, err
 	}
+	if saved == nil && node.GetVoter() && !request.IsCompromised {
+		if err := change.requireStoppedMachine(ctx); err != nil {
+			return nil, err
+		}
+	}
 	return change.putNodeWithFiles(ctx, outputDirectory, writeFiles)
 }
 

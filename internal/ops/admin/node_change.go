@@ -29,6 +29,8 @@ type NodeRequest struct {
 	Zone        string
 	// HostClock describes a new machine. It defaults to may-freeze, because other machines' declarations do not hold for it.
 	HostClock string
+	// IsCompromised lets ReplaceNode replace a voter that still runs.
+	IsCompromised bool
 }
 
 func (r NodeRequest) newNodeSpec(site, address string) (deployment.NodeSpec, error) {
@@ -46,7 +48,7 @@ type NodeResult struct {
 	Host string
 	// Notes say what the operator must still review or do.
 	Notes []string
-	// StagedOn names the nodes that keep a replacement in memory, because there is no quorum to commit it.
+	// StagedOn names the nodes that keep a replacement, because there is no quorum to commit it.
 	StagedOn []string
 }
 

@@ -2,10 +2,13 @@ package admin
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/base/wait"
 	"polaris.example/grantd/internal/ops/deployment"
 	"polaris.example/grantd/internal/protocol/membership"
 	"polaris.example/grantd/internal/protocol/recovery"
@@ -54,6 +57,37 @@ func requireMajorityWithout(node *pb.Node, status *pb.GetStatusResponse) error {
 	}
 	if len(reachable) <= len(unreachable)+1 {
 		return fmt.Errorf("voters %q are unreachable, so the cluster would have no majority without %q", unreachable, node.GetName())
+	}
+	return nil
+}
+
+const (
+	// stopDetectionTimeout exceeds the time for which a node counts a stopped peer as reachable.
+	stopDetectionTimeout      = 3 * time.Second
+	stopDetectionPollInterval = 200 * time.Millisecond
+)
+
+// requireStoppedMachine fails if the machine of the named voter answers this command, or still answers a node that serves.
+func (c *nodeChange) requireStoppedMachine(ctx context.Context) error {
+	isOwnStatus := func(status *pb.GetStatusResponse) bool { return status.GetNode() == c.name }
+	reachesMachine := func(status *pb.GetStatusResponse) bool {
+		return isServing(status) && slices.ContainsFunc(status.GetNodes(), func(node *pb.NodeStatus) bool {
+			return node.GetNode().GetName() == c.name && node.GetReachable()
+		})
+	}
+	statuses := c.statuses
+	for deadline := time.Now().Add(stopDetectionTimeout); slices.ContainsFunc(statuses, reachesMachine); {
+		if slices.ContainsFunc(statuses, isOwnStatus) || time.Now().After(deadline) {
+			return fmt.Errorf("voter %q still runs, so it could acknowledge writes that the new machine has not fetched; "+
+				"stop it first, or pass --compromised if you cannot", c.name)
+		}
+		if err := wait.Sleep(ctx, stopDetectionPollInterval); err != nil {
+			return err
+		}
+		statuses = nil
+		for _, report := range c.cluster.collectStatuses(ctx, c.responders) {
+			statuses = append(statuses, report.Status)
+		}
 	}
 	return nil
 }

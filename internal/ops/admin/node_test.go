@@ -26,6 +26,7 @@ func runNodeChange(t *testing.T, cluster *Cluster, subcommand string, request No
 	case "remove":
 		return cluster.RemoveNode(t.Context(), request)
 	case "replace":
+		request.IsCompromised = true // The fake replica answers for every machine.
 		return cluster.ReplaceNode(t.Context(), request, "new.invalid", outputDirectory)
 	case "move":
 		return cluster.MoveNode(t.Context(), request, "new.invalid", outputDirectory)

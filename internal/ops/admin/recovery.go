@@ -107,7 +107,16 @@ func explainMissingWait(reports []StatusReport) error {
 
 // AcceptDataLoss lets a cold start proceed. The operator's own certificate must be the recovery certificate.
 func (c *Cluster) AcceptDataLoss(ctx context.Context) error {
-	return sendConsent(ctx, c.Config, c.Targets, (*client.Client).AcceptDataLoss)
+	return sendConsent(ctx, c.Config, c.Targets, c.sendAcceptance)
+}
+
+// sendAcceptance includes the directory's trust record, so that the loss undoes no change of keys that a command has seen.
+func (c *Cluster) sendAcceptance(node *client.Client, ctx context.Context) error { //nolint:revive // It is a consentMethod.
+	record, clusterID, err := c.Files.LoadTrustRecordAndClusterID()
+	if err != nil {
+		return err
+	}
+	return node.AcceptDataLossWithRecord(ctx, &pb.AcceptDataLossRequest{TrustRecord: record, ClusterId: clusterID})
 }
 
 // AcceptDataLossWithNewCertificate writes the certificate that one waiting replica requires to pathPrefix, and presents it there.
@@ -134,7 +143,7 @@ func (c *Cluster) startAcceptance(ctx context.Context, reports []StatusReport, p
 	if err != nil {
 		return err
 	}
-	if err := c.sendConsentWithCertificate(ctx, credentials, reports[index].Target, (*client.Client).AcceptDataLoss); err != nil {
+	if err := c.sendConsentWithCertificate(ctx, credentials, reports[index].Target, c.sendAcceptance); err != nil {
 		return removeRefusedCredentials(credentials, err)
 	}
 	return c.finishAcceptance(ctx, credentials, reports[index])
@@ -153,7 +162,7 @@ func (c *Cluster) repeatAcceptance(ctx context.Context, reports []StatusReport, 
 			// Only the accepted certificate gets this status.
 			return nil
 		case report.Status.GetRecoverySubject() == earlier.Subject.CommonName:
-			if err := c.sendConsentWithCertificate(ctx, credentials, report.Target, (*client.Client).AcceptDataLoss); err != nil {
+			if err := c.sendConsentWithCertificate(ctx, credentials, report.Target, c.sendAcceptance); err != nil {
 				return err
 			}
 			return c.finishAcceptance(ctx, credentials, report)

@@ -28,11 +28,16 @@ func (d Deployment) LoadTemplateNodes() ([]*pb.Node, error) {
 
 // LoadTrustRecord returns the last committed record that a command has read with this directory, or nil.
 func (d Deployment) LoadTrustRecord() (*pb.TrustRecord, error) {
-	if !d.HasTemplate() {
-		return nil, nil
-	}
-	record, _, err := config.LoadTrustRecord(d.joinPath(templateFileName))
+	record, _, err := d.LoadTrustRecordAndClusterID()
 	return record, err
+}
+
+// LoadTrustRecordAndClusterID is LoadTrustRecord, and also returns the ID of the record's cluster.
+func (d Deployment) LoadTrustRecordAndClusterID() (record *pb.TrustRecord, clusterID string, err error) {
+	if !d.HasTemplate() {
+		return nil, "", nil
+	}
+	return config.LoadTrustRecord(d.joinPath(templateFileName))
 }
 
 // RecordNodes writes the current nodes of the cluster with clusterID into the template and the description.

@@ -72,7 +72,7 @@ func (r *Replacement) inheritConditions(other *Replacement) {
 	}
 }
 
-// Replacements holds the latest replacement of each voter, only in memory. Its zero value is empty.
+// Replacements holds the latest replacement of each voter. Its zero value is empty.
 type Replacements struct{ latest []*Replacement }
 
 // Add merges staged with the replacement that is known for its name, so that all nodes keep the same one. record is the newest known.

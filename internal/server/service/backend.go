@@ -38,10 +38,11 @@ type Replica interface {
 	GetStatus() *pb.GetStatusResponse
 	ServeStatus(getStatus func() *pb.GetStatusResponse)
 	CollectPeerStatuses() []*pb.GetStatusResponse
+	AuthenticateByPeers(caller *wire.Caller) *apierror.Error
 	GetSummary() *tables.Summary
 	GetTimeBounds() model.TimeBounds
 	StageNode(staged *wire.StagedNode) error
-	AcceptDataLoss(caller *wire.Caller) error
+	AcceptDataLoss(caller *wire.Caller, request *pb.AcceptDataLossRequest) error
 	ConfirmDisks(caller *wire.Caller) error
 }
 

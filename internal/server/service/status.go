@@ -54,6 +54,11 @@ func (s *service) GetStatus(ctx context.Context, request *pb.GetStatusRequest) (
 	if err := s.authenticateWithoutQuorum(ctx, caller); err != nil {
 		return nil, err
 	}
+	if mayLackRevocations(status) {
+		if refusal := s.Replica.AuthenticateByPeers(caller); refusal != nil {
+			return nil, refusal
+		}
+	}
 	if request.GetIncludePeerStatuses() {
 		status.PeerStatuses = s.Replica.CollectPeerStatuses()
 	}
@@ -114,9 +119,9 @@ func (s *service) ConfirmDisks(ctx context.Context, _ *pb.ConfirmDisksRequest) (
 	return &pb.ConfirmDisksResponse{}, s.Replica.ConfirmDisks(authn.GetCaller(ctx))
 }
 
-func (s *service) AcceptDataLoss(ctx context.Context, _ *pb.AcceptDataLossRequest) (*pb.AcceptDataLossResponse, error) {
+func (s *service) AcceptDataLoss(ctx context.Context, request *pb.AcceptDataLossRequest) (*pb.AcceptDataLossResponse, error) {
 	if failure := s.checkAuthority(authn.GetCaller(ctx)); failure != nil {
 		return nil, failure
 	}
-	return &pb.AcceptDataLossResponse{}, s.Replica.AcceptDataLoss(authn.GetCaller(ctx))
+	return &pb.AcceptDataLossResponse{}, s.Replica.AcceptDataLoss(authn.GetCaller(ctx), request)
 }
