@@ -34,7 +34,7 @@ func CanEndAllow(change *pb.Change, query Query) bool {
 		return slices.Contains(change.RemovedActions, query.Action) || len(change.DenyRules) > 0 && reach.HasAction(&query, hasAction)
 	case pb.Change_DENY_RULE_PUT:
 		reach, _ := query.Context.GetReach()
-		return reach.HasAction(&query, hasAction) && reach.Intersects(&query, NewPattern(change.Resource))
+		return reach.HasAction(&query, hasAction) && (change.Resource == "" || reach.Intersects(&query, NewPattern(change.Resource)))
 	default:
 		return CanEndAccess(change.GetKind())
 	}

@@ -41,7 +41,9 @@ var feedCaller = &wire.Caller{Subject: "\x00watch", NotBeforeUnixNanos: math.Min
 // Page is the released events between two cursors. It is immutable, and is
 // encoded at most once for each transport.
 type Page struct {
-	start, end                   queries.Cursor
+	start, end queries.Cursor
+	// namesScopes is true if the cursor that the page sends ends with the watcher's scopes.
+	namesScopes                  bool
 	EncodeProtobuf, EncodeAsLine func() ([]byte, error)
 	events                       []*pb.WatchEvent
 	// revocations are the events that can end an allow.
@@ -61,9 +63,14 @@ func NewPage(response *pb.WatchResponse) *Page {
 	}
 }
 
-func newEventPage(start, end queries.Cursor, events []*pb.WatchEvent) *Page {
-	page := NewPage(&pb.WatchResponse{Events: events, Cursor: end.String(), ExpiredBefore: end.GetExpiredBefore().ToProto()})
-	page.start, page.end, page.events = start, end, events
+// newEventPage returns a page for the watchers with permission.
+func newEventPage(start, end queries.Cursor, events []*pb.WatchEvent, namesScopes bool, permission *access.Permission) *Page {
+	cursor := end.String()
+	if namesScopes {
+		cursor += formatScopes(permission)
+	}
+	page := NewPage(&pb.WatchResponse{Events: events, Cursor: cursor, ExpiredBefore: end.GetExpiredBefore().ToProto()})
+	page.start, page.end, page.events, page.namesScopes = start, end, events, namesScopes
 	for _, event := range events {
 		if model.CanEndAccess(event.GetChange().GetKind()) {
 			page.revocations = append(page.revocations, event)
@@ -87,15 +94,22 @@ func (p *Page) filterEvents(query *model.Query, permission *access.Permission, i
 		case query != nil && !model.CanEndAllow(change, *query):
 		case permission.CoversChange(change):
 			events = append(events, event)
-		case change.GetResource() == "" && model.CanEndAccess(change.GetKind()):
+		case canEndAccessAnywhere(change):
 			// The watcher must check again, but may not learn of whom or of what the change is.
 			events = append(events, &pb.WatchEvent{Index: event.Index, Change: &pb.Change{Kind: change.Kind, Cascades: true}})
 		}
 	}
-	if len(events) == 0 && !isRequired {
+	if len(events) == 0 && !isRequired && (p.heartbeat == nil || permission.IsUnlimited) {
 		return p.heartbeat
 	}
-	return newEventPage(p.start, p.end, events)
+	return newEventPage(p.start, p.end, events, p.namesScopes, permission)
+}
+
+// canEndAccessAnywhere reports whether change can end access outside the resource that it names, if any.
+// The running grants of an entitlement keep the resources of its earlier revisions.
+func canEndAccessAnywhere(change *pb.Change) bool {
+	return change.GetResource() == "" && (change.GetCascades() || model.CanEndAccess(change.GetKind())) ||
+		change.GetKind() == pb.Change_ENTITLEMENT_REVOKED
 }
 
 func removeOldPages(pages []*Page) []*Page {
@@ -116,6 +130,8 @@ type feedState struct {
 	// access and interval are those of the read that produced the last page.
 	access   *access.Policy
 	interval model.Interval
+	// namesScopes is that of the last page.
+	namesScopes bool
 	// err ends the feed and its watchers.
 	err *apierror.Error
 	// replaced is closed when the next state is published.
@@ -214,6 +230,7 @@ func (h *Hub) runFeed(ctx context.Context, f *feed) (err error) {
 		var events []*pb.WatchEvent
 		err := h.Read(ctx, feedCaller, func(reader *queries.Reader, interval model.Interval) (err error) {
 			limit, next.access, next.interval = queries.GetEndCursor(reader.GetSummary()), reader.GetSummary().Access, interval
+			next.namesScopes = canNameScopes(reader)
 			if start = limit; len(previous.pages) > 0 {
 				start = previous.pages[len(previous.pages)-1].end
 			}
@@ -230,9 +247,9 @@ func (h *Hub) runFeed(ctx context.Context, f *feed) (err error) {
 		}
 		isHeartbeat := time.Since(heartbeatAt) >= watchHeartbeatInterval
 		if len(events) > 0 || end != limit || next.access != previous.access || isHeartbeat {
-			page := newEventPage(start, end, events)
+			page := newEventPage(start, end, events, next.namesScopes, unlimitedPermission)
 			if isHeartbeat {
-				page.heartbeat, heartbeatAt = newEventPage(start, end, nil), time.Now()
+				page.heartbeat, heartbeatAt = newEventPage(start, end, nil, next.namesScopes, unlimitedPermission), time.Now()
 			}
 			next.pages = removeOldPages(append(slices.Clone(previous.pages), page))
 			f.publishState(next)

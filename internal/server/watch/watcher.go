@@ -26,11 +26,15 @@ const (
 	filteredWakeCost = wakeCost / 3
 )
 
+type callerIdentifier interface {
+	IdentifyCaller(ctx context.Context) (*wire.Caller, *apierror.Error)
+}
+
 // watcher is one watch. It has no queue, only a cursor: while send blocks, it costs nothing.
 type watcher struct {
 	request         *admission.Request
 	hub             *Hub
-	credentials     authn.Credentials
+	credentials     callerIdentifier
 	send            func(*Page) error
 	cursor          queries.Cursor
 	holdsStoredPage bool
@@ -39,11 +43,17 @@ type watcher struct {
 	wakeCost time.Duration
 	// permission is that of the last authorization.
 	permission access.Permission
+	// previousScopes are those of the request's cursor, until the first page is sent.
+	previousScopes []string
 }
 
 // Watch sends the pages from the cursor of request on. ctx holds its admission.Request. It returns only with an error.
 func (h *Hub) Watch(ctx context.Context, credentials authn.Credentials, request *pb.WatchRequest, send func(*Page) error) error {
 	w := &watcher{request: admission.FindRequest(ctx), hub: h, credentials: credentials, send: send, wakeCost: wakeCost}
+	return w.sendPages(ctx, request)
+}
+
+func (w *watcher) sendPages(ctx context.Context, request *pb.WatchRequest) error {
 	if check := request.GetCheck(); check != nil {
 		filter, failure := model.NewQuery(check)
 		if failure != nil {
@@ -53,7 +63,7 @@ func (h *Hub) Watch(ctx context.Context, credentials authn.Credentials, request 
 	}
 	if request.GetCursor() != "" {
 		var failure *apierror.Error
-		if w.cursor, failure = queries.ParseCursor(request.GetCursor()); failure != nil {
+		if w.cursor, w.previousScopes, failure = parseCursor(request.GetCursor()); failure != nil {
 			return failure
 		}
 	}
@@ -67,6 +77,7 @@ func (h *Hub) Watch(ctx context.Context, credentials authn.Credentials, request 
 	if err != nil {
 		return err
 	}
+	w.previousScopes = nil
 	source, leave := w.hub.joinFeed()
 	defer leave()
 	for {
@@ -80,7 +91,7 @@ func (h *Hub) Watch(ctx context.Context, credentials authn.Credentials, request 
 				return err
 			}
 			if next := source.current.Load(); next.err == nil && w.isIdle(next) {
-				if err := w.sendPage(ctx, next, newEventPage(w.cursor, w.cursor, nil)); err != nil {
+				if err := w.sendPage(ctx, next, newEventPage(w.cursor, w.cursor, nil, next.namesScopes, unlimitedPermission)); err != nil {
 					return err
 				}
 			}
@@ -141,6 +152,8 @@ func (w *watcher) authorizeCaller(policy *access.Policy, caller *wire.Caller) *a
 		return policy.Authorize(caller, access.WatchChanges, model.Pattern{Text: w.filter.Resource})
 	case previous.IsUnlimited || w.permission.IsEmpty():
 		return policy.Authorize(caller, access.WatchChanges, access.Cluster)
+	case !coversScopes(&w.permission, w.previousScopes):
+		return errScopeLost
 	}
 	for _, scope := range previous.Patterns {
 		if !slices.Contains(w.permission.Patterns, scope) && !w.permission.Covers(scope) {
@@ -164,10 +177,8 @@ func (w *watcher) sendPage(ctx context.Context, latest *feedState, page *Page) e
 	}
 	w.cursor = page.end
 	// An idle watcher's page has no length, and is its heartbeat.
-	if page.start != page.end {
-		if page = page.filterEvents(w.filter, &w.permission, false); page == nil {
-			return nil
-		}
+	if page = page.filterEvents(w.filter, &w.permission, page.start == page.end); page == nil {
+		return nil
 	}
 	if err := w.send(page); err != nil || !w.holdsStoredPage {
 		return err
@@ -199,7 +210,8 @@ func (w *watcher) sendStoredPage(ctx context.Context, selectLimit func(end queri
 		}
 		limit := selectLimit(queries.GetEndCursor(reader.GetSummary()))
 		events, end, err := reader.ReadChanges(w.cursor, limit)
-		page, byteCount = newEventPage(w.cursor, end, events), (&pb.WatchResponse{Events: events}).SizeVT()
+		page = newEventPage(w.cursor, end, events, canNameScopes(reader), unlimitedPermission)
+		byteCount = (&pb.WatchResponse{Events: events}).SizeVT()
 		return err
 	})
 	if err != nil {

@@ -92,6 +92,7 @@ func (r *Reader) ReadChanges(cursor, limit Cursor) ([]*pb.WatchEvent, Cursor, er
 					for _, change := range event.AdditionalChanges {
 						events = append(events, &pb.WatchEvent{Index: record.Index, Change: change})
 					}
+					events = appendWidenedRules(events, record.Index, event.Change)
 				}
 			}
 		}
@@ -104,6 +105,15 @@ func (r *Reader) ReadChanges(cursor, limit Cursor) ([]*pb.WatchEvent, Cursor, er
 		events, cursor = r.appendExpiries(events, cursor, limit)
 	}
 	return events, cursor, r.finishQuery(r.summary.Index, nil)
+}
+
+// appendWidenedRules adds a DENY_RULE_PUT if change gives actions to deny rules through an action set.
+// A watcher of version 0.4.0 reads only the removed actions of such a change, but checks again after a kind that it does not know.
+func appendWidenedRules(events []*pb.WatchEvent, index uint64, change *pb.Change) []*pb.WatchEvent {
+	if change.GetKind() != pb.Change_ACTION_SET_CHANGED || len(change.DenyRules) == 0 {
+		return events
+	}
+	return append(events, &pb.WatchEvent{Index: index, Change: &pb.Change{Kind: pb.Change_DENY_RULE_PUT, Actions: change.Actions, Cascades: true}})
 }
 
 func (r *Reader) checkCursor(cursor Cursor) *apierror.Error {
