@@ -21,6 +21,8 @@ type pendingCheck struct {
 	isHedged bool
 	// isExpensive is true once the replica has reported that it is computing the result.
 	isExpensive bool
+	// omitsContext is true if this attempt sends the query without its context.
+	omitsContext bool
 }
 
 // attemptSet is the state that the attempts at one check share.
@@ -59,7 +61,7 @@ func (p *pendingCheck) finish(decision Decision, err error) {
 }
 
 func (p *pendingCheck) startAttempt(target *replica, now time.Duration) {
-	p.isHedged, p.isExpensive = false, false
+	p.isHedged, p.isExpensive, p.omitsContext = false, false, false
 	router := &target.client.router
 	switch err := router.getStream(target).submitCheck(p, now, false); {
 	case err == nil:

@@ -5,9 +5,11 @@ import (
 	"errors"
 	"iter"
 
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/model"
 )
 
 // ListSubjects returns one page of the subjects that may perform an action on a resource.
@@ -32,7 +34,7 @@ func (c *Client) ListAllResources(ctx context.Context, request *pb.ListResources
 
 // ListActions returns one page of the actions that a subject may perform on a resource.
 func (c *Client) ListActions(ctx context.Context, request *pb.ListActionsRequest) (*pb.ListActionsResponse, error) {
-	return callEachOnce[pb.ListActionsResponse](ctx, c, pb.PermissionService_ListActions_FullMethodName, request)
+	return callEachOnce[pb.ListActionsResponse](confirmExclusions(ctx), c, pb.PermissionService_ListActions_FullMethodName, request)
 }
 
 // ListAllActions iterates over the results of every page, and ends after an error.
@@ -46,9 +48,14 @@ type timedLookup interface{ GetAt() *timestamppb.Timestamp }
 
 // callLookup refuses the present answer that a replica of version 0.4.0 gives to a question about the past.
 func callLookup[Response any](ctx context.Context, c *Client, method string, request timedLookup) (*Response, error) {
-	response, err := callEachOnce[Response](ctx, c, method, request)
+	response, err := callEachOnce[Response](confirmExclusions(ctx), c, method, request)
 	if err == nil && request.GetAt() != nil && any(response).(timedLookup).GetAt() == nil {
 		return nil, errors.New("the replica ignored the field at; past lookups need version 0.5.0 on every node")
 	}
 	return response, err
+}
+
+// confirmExclusions tells the cluster that the caller of a lookup gets the exceptions of deny rules.
+func confirmExclusions(ctx context.Context) context.Context {
+	return metadata.AppendToOutgoingContext(ctx, model.ReadsExclusionsHeader, "true")
 }

@@ -32,6 +32,11 @@ func (c *Client) CallMethod(ctx context.Context, fullMethodName string, request 
 		return c.runBatchWrite(forwardOmittedScopes(ctx), request)
 	case *pb.RoleRequest:
 		ctx = forwardOmittedScopes(ctx)
+	case *pb.ListSubjectsRequest, *pb.ListResourcesRequest, *pb.ListActionsRequest:
+		// If ctx is that of a gRPC call, only its caller knows its schema.
+		if headers, isGRPC := metadata.FromIncomingContext(ctx); !isGRPC || len(headers[model.ReadsExclusionsHeader]) > 0 {
+			ctx = confirmExclusions(ctx)
+		}
 	case *pb.QueryAuditRequest:
 		return c.QueryAudit(ctx, request)
 	case *pb.ExportAuditRequest:

@@ -67,7 +67,13 @@ func (r *replica) invokeMethod(ctx context.Context, sent call, response any, rem
 		current.callCount.Add(1)
 		defer current.callCount.Add(-1)
 	}
-	err := r.selectConnection(current, isRevocation).Invoke(ctx, method, request, response, grpc.Peer(remote))
+	selected := r.selectConnection(current, isRevocation)
+	err := selected.Invoke(ctx, method, request, response, grpc.Peer(remote))
+	if isUnknownFieldError(AsError(err)) {
+		if omitted := omitContexts(request); omitted != nil {
+			err = selected.Invoke(ctx, method, omitted, response, grpc.Peer(remote))
+		}
+	}
 	if err == nil || remote.Addr != nil || !strings.Contains(err.Error(), serverExpiryMessage) || slices.Contains(decisionMethods, method) {
 		return err
 	}

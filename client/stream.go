@@ -140,7 +140,11 @@ func (s *checkStream) submitCheck(check *pendingCheck, now time.Duration, isDefe
 	}
 	check.query.fillRequest(&s.request)
 	previousSize := len(m.payload)
-	m.payload = appendCheck(m.payload, &s.request, check.query.Context.GetEncoding())
+	encodedContext := check.query.Context.GetEncoding()
+	if check.omitsContext {
+		encodedContext = nil
+	}
+	m.payload = appendCheck(m.payload, &s.request, encodedContext)
 	s.pendingSize += len(m.payload) - previousSize
 	s.pendingCount++
 	s.nextID++

@@ -122,6 +122,9 @@ func (s *checkStream) observeCheckLatency(queuedAt, latency time.Duration) {
 
 func (s *checkStream) deliverResult(answered *answeredCheck, header *pb.CheckStreamResponse) {
 	if err := convertProtoError(answered.result.Error); err != nil {
+		if s.repeatWithoutContext(answered.pendingCheck, err) {
+			return
+		}
 		if err.IsRetryable() && !s.replica.isRefusing() {
 			// The heartbeat's answer lifts the refusal if only this check was affected.
 			s.setRefusal(err)

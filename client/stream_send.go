@@ -83,7 +83,8 @@ func (s *checkStream) sendNext() {
 	// The clock is read under the mutex, hence after every check in the message began.
 	now := readClock()
 	s.lastSentAt = now
-	s.header.FirstId, s.header.CallerNanos = 0, int64(now)
+	// In the first heartbeat, a first_id announces that the client knows the reasons of deny rules and conditions.
+	s.header.FirstId, s.header.CallerNanos = 1, int64(now)
 	s.sendBuffer = s.sendBuffer[:0]
 	if s.hasUnsentHeartbeat() {
 		s.heartbeatSentAt = now

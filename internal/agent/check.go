@@ -56,7 +56,7 @@ func (b *backend) forwardBatch(ctx context.Context, batch *protocol.CheckBatch, 
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		f.timeout = time.AfterFunc(deadline.Sub(f.startedAt), f.handleTimeout)
 	}
-	b.forwardQueries(queries, f.handleResult)
+	b.client.CheckAllAsync(queries, f.handleResult)
 }
 
 // ForwardChecks implements check.Forwarder. The SDK's CheckTimeout bounds the wait.
@@ -65,29 +65,10 @@ func (b *backend) ForwardChecks(checks []protocol.Check, onDecided func(index in
 	for index := range checks {
 		queries[index] = newQuery(&checks[index])
 	}
-	b.forwardQueries(queries, func(index int, decision client.Decision, err error) {
+	b.client.CheckAllAsync(queries, func(index int, decision client.Decision, err error) {
 		storeResult(&checks[index], &decision, err)
 		onDecided(index)
 	})
-}
-
-// forwardQueries is Client.CheckAllAsync, and repeats without its context each check for which isContextUnsupported holds.
-func (b *backend) forwardQueries(queries []client.Query, onResult func(index int, decision client.Decision, err error)) {
-	b.client.CheckAllAsync(queries, func(index int, decision client.Decision, err error) {
-		if !isContextUnsupported(err) {
-			onResult(index, decision, err)
-			return
-		}
-		query := queries[index]
-		query.Context = client.CheckContext{}
-		go b.client.CheckAllAsync([]client.Query{query}, func(_ int, decision client.Decision, err error) { onResult(index, decision, err) })
-	})
-}
-
-// isContextUnsupported reports whether err is the refusal of a replica of version 0.4.0.
-// While one runs, the cluster has no condition and no deny rule, so no context can change an answer.
-func isContextUnsupported(err error) bool {
-	return err != nil && strings.HasSuffix(apierror.From(err).Message, "unknown field number 5 in grantd.v1.CheckRequest")
 }
 
 // forwardedBatch is one call of WaitForChecks.
@@ -163,12 +144,6 @@ func (b *backend) repeatBatch(ctx context.Context, checks []protocol.Check) {
 		}
 	}
 	decisions, err := b.client.BatchCheck(ctx, queries)
-	if isContextUnsupported(err) {
-		for index := range queries {
-			queries[index].Context = client.CheckContext{}
-		}
-		decisions, err = b.client.BatchCheck(ctx, queries)
-	}
 	if err != nil {
 		decisions = make([]client.Decision, len(allows))
 	}

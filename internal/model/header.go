@@ -9,3 +9,6 @@ const MaxResponseBytesHeader = "grantd-max-response-bytes"
 
 // UnscopedRolesHeader is the gRPC header by which a caller states that each role of the call that has no scopes is meant for all resources.
 const UnscopedRolesHeader = "grantd-allows-unscoped-roles"
+
+// ReadsExclusionsHeader is the gRPC header by which a caller states that it reads the exclusions and the denied actions of a lookup.
+const ReadsExclusionsHeader = "grantd-reads-exclusions"

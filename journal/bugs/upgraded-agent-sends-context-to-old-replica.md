@@ -3,7 +3,6 @@
 - **Found by:** a model that tested upgrades to version 0.5.0.
 - **Symptom:** during the rolling upgrade, each AuthZEN evaluation with a context failed with `unknown field number 5`.
 - **Cause:** the agent forwarded the context, and version 0.4.0 refuses unknown fields.
-- **Fix:** after that refusal, the agent repeats the check without its context. While such a replica runs, the cluster has no condition and no deny rule.
-- **Still open:** AuthZEN searches with a context, and Go programs that call such a replica directly, get the refusal.
+- **Fix:** after that refusal, the SDK repeats a check, an explanation or a lookup without its context. It does so only on the same connection, because the cluster has no condition and no deny rule only if that replica can decide.
 - **Cost:** a second round trip for those checks until the replica is upgraded.
 - **Test:** `TestUpgradedAgentForwardsAContextToPreviousReplicas`.

@@ -6,6 +6,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/model/trust"
 	"polaris.example/grantd/internal/protocol"
@@ -35,6 +37,9 @@ type Stream struct {
 	utilization utilization
 	// pendingCount is the number of pending batches.
 	pendingCount int
+	hasStarted   bool
+	// mayBeVersion4 is true if the first message was that of the Go SDK of version 0.4.0, which version 0.5.0 sends too.
+	mayBeVersion4 bool
 
 	// The remaining fields describe the message in progress. caller is nil without one.
 	caller         *wire.Caller
@@ -90,6 +95,9 @@ func (s *Stream) StartMessage(caller *wire.Caller, message []byte, readyAt time.
 	parsed, err := codec.ParseStreamRequest(message)
 	if err != nil {
 		return err
+	}
+	if !s.hasStarted {
+		s.hasStarted, s.mayBeVersion4 = true, parsed.CheckCount == 0 && parsed.FirstID == 0 && parsed.CallerNanos != 0
 	}
 	s.caller, s.stamp = caller, s.pipeline.Backend.ObserveCaller(&s.timebase, parsed.CallerNanos)
 	s.nextID, s.remainingCount = parsed.FirstID, parsed.CheckCount
@@ -197,6 +205,9 @@ func (s *Stream) answerChecks(decided *sliceBuffers) {
 
 // sendResults sends checks in at least one message.
 func (s *Stream) sendResults(ids []uint64, checks []protocol.Check) {
+	if s.mayBeVersion4 {
+		replacePolicyReasons(checks)
+	}
 	response := responsePool.Get().(*[]byte)
 	defer responsePool.Put(response)
 	for isFirst := true; isFirst || len(checks) > 0; isFirst = false {
@@ -216,5 +227,14 @@ func (s *Stream) sendResults(ids []uint64, checks []protocol.Check) {
 		}
 		s.owner.SendMessage(*response)
 		ids, checks = ids[count:], checks[count:]
+	}
+}
+
+// replacePolicyReasons gives NO_GRANT to the denials whose reason crashes an agent of version 0.4.0. That version sends no context.
+func replacePolicyReasons(checks []protocol.Check) {
+	for index := range checks {
+		if check := &checks[index]; check.Decision.Reason >= pb.Reason_DENIED_BY_RULE && check.Query.Context == (model.Context{}) {
+			check.Decision = model.Decision{Reason: pb.Reason_NO_GRANT}
+		}
 	}
 }

@@ -82,15 +82,27 @@ func (s *service) Explain(ctx context.Context, request *pb.CheckRequest) (*pb.Ex
 }
 
 func (s *service) ListSubjects(ctx context.Context, request *pb.ListSubjectsRequest) (*pb.ListSubjectsResponse, error) {
-	return runTimedQuery(ctx, s, s.Replica.Read, (*queries.Reader).ListSubjects, request)
+	response, err := runTimedQuery(ctx, s, s.Replica.Read, (*queries.Reader).ListSubjects, request)
+	if hasExclusions(response.GetSubjects()) && !readsExclusions(ctx) {
+		return nil, errUnreadExclusions
+	}
+	return response, err
 }
 
 func (s *service) ListResources(ctx context.Context, request *pb.ListResourcesRequest) (*pb.ListResourcesResponse, error) {
-	return runTimedQuery(ctx, s, s.Replica.Read, (*queries.Reader).ListResources, request)
+	response, err := runTimedQuery(ctx, s, s.Replica.Read, (*queries.Reader).ListResources, request)
+	if hasExclusions(response.GetResources()) && !readsExclusions(ctx) {
+		return nil, errUnreadExclusions
+	}
+	return response, err
 }
 
 func (s *service) ListActions(ctx context.Context, request *pb.ListActionsRequest) (*pb.ListActionsResponse, error) {
-	return runTimedQuery(ctx, s, s.Replica.Read, (*queries.Reader).ListActions, request)
+	response, err := runTimedQuery(ctx, s, s.Replica.Read, (*queries.Reader).ListActions, request)
+	if len(response.GetDeniedActions()) > 0 && !readsExclusions(ctx) {
+		return nil, errUnreadExclusions
+	}
+	return response, err
 }
 
 // runTimedQuery is runQuery for a query that needs a decision interval.

@@ -96,7 +96,11 @@ var accessEndsByKind = map[pb.Change_Kind][]accessEnd{
 	pb.Change_ENTITLEMENT_REVOKED: {func(f *statetest.Fixture) func() {
 		entitlement := f.ExpectWrite("admin", f.NewEntitlement("docs", 0), statetest.Succeeded).Entitlement
 		f.ExpectWrite("alice", f.NewRequest("docs"), statetest.Succeeded)
-		f.ExpectWrite("admin", f.NewUpdate(entitlement, func(updated *pb.Entitlement) { updated.Resource = "docs/other/**" }), statetest.Succeeded)
+		f.ExpectWrite(
+			"admin",
+			f.NewUpdate(entitlement, func(updated *pb.Entitlement) { updated.Resource = "docs/other/**" }),
+			statetest.Succeeded,
+		)
 		return func() { f.ExpectWrite("admin", f.NewRevokeEntitlement("docs"), statetest.Succeeded) }
 	}},
 	pb.Change_GRANT_SHORTENED: {func(f *statetest.Fixture) func() {

@@ -113,7 +113,10 @@ func appendWidenedRules(events []*pb.WatchEvent, index uint64, change *pb.Change
 	if change.GetKind() != pb.Change_ACTION_SET_CHANGED || len(change.DenyRules) == 0 {
 		return events
 	}
-	return append(events, &pb.WatchEvent{Index: index, Change: &pb.Change{Kind: pb.Change_DENY_RULE_PUT, Actions: change.Actions, Cascades: true}})
+	return append(
+		events,
+		&pb.WatchEvent{Index: index, Change: &pb.Change{Kind: pb.Change_DENY_RULE_PUT, Actions: change.Actions, Cascades: true}},
+	)
 }
 
 func (r *Reader) checkCursor(cursor Cursor) *apierror.Error {

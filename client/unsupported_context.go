@@ -1,0 +1,52 @@
+package client
+
+import (
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "polaris.example/grantd/api/grantdv1"
+)
+
+// A replica of version 0.4.0 refuses the field context. If it can decide, the cluster has no condition and no deny rule, so no
+// context can change its answer. The request is therefore repeated without its context, but only on the same connection.
+
+func isUnknownFieldError(err *Error) bool {
+	return err != nil && err.Reason == ReasonInvalidArgument && strings.Contains(err.Message, "unknown field number ")
+}
+
+// omitContexts returns a copy of request without its contexts, or nil if it has none.
+func omitContexts(request any) proto.Message {
+	message, isMessage := request.(proto.Message)
+	if !isMessage {
+		return nil
+	}
+	omitted := proto.Clone(message)
+	switch omitted := omitted.(type) {
+	case *pb.CheckRequest:
+		omitted.Context = nil
+	case *pb.BatchCheckRequest:
+		for _, check := range omitted.Checks {
+			check.Context = nil
+		}
+	case *pb.ListSubjectsRequest:
+		omitted.Context = nil
+	case *pb.ListResourcesRequest:
+		omitted.Context = nil
+	case *pb.ListActionsRequest:
+		omitted.Context = nil
+	}
+	if proto.Equal(omitted, message) {
+		return nil
+	}
+	return omitted
+}
+
+// repeatWithoutContext reports whether it has queued check again after err.
+func (s *checkStream) repeatWithoutContext(check pendingCheck, err *Error) bool {
+	if !isUnknownFieldError(err) || check.omitsContext || check.query.Context == (CheckContext{}) {
+		return false
+	}
+	check.omitsContext = true
+	return s.submitCheck(&check, readClock(), false) == nil
+}
