@@ -1,31 +1,17 @@
 package state_test
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/base/testutil"
-	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/state/statetest"
 	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/wire"
 )
-
-// expectWronglyAcceptedWrite marks a known issue in which write succeeds, although it must be refused.
-func expectWronglyAcceptedWrite(f *statetest.Fixture, subject string, write *pb.Write) {
-	f.Helper()
-	result := f.ApplyWrites(subject, write)[0]
-	testutil.ExpectFailure(f, "succeeded", func() error {
-		if result.Error == nil {
-			return fmt.Errorf("the write of %q succeeded, expected a refusal", subject)
-		}
-		return nil
-	})
-}
 
 // expectWronglyRefusedWrite marks a known issue in which write fails with expectedError, although it must succeed.
 func expectWronglyRefusedWrite(f *statetest.Fixture, caller *wire.Caller, write *pb.Write, expectedError string) {
@@ -37,26 +23,6 @@ func expectWronglyRefusedWrite(f *statetest.Fixture, caller *wire.Caller, write 
 		}
 		return nil
 	})
-}
-
-// If the clocks stepped ahead twice before the floor is lowered, an operation ID from between the steps runs a second time.
-func TestKnownIssueOperationFromBeforeASecondClockStepRunsAgain(t *testing.T) {
-	f := statetest.NewFixture(t)
-	f.ExpectWrite("admin", f.NewAuditRetention(time.Hour, 0), statetest.Succeeded)
-	lastCorrectTime := f.Now
-	f.AdvanceTime(24 * time.Hour)
-	wrongTime, write := f.Now, f.NewGrant("alice", 72*time.Hour)
-	f.ExpectWrite("admin", f.NewRevoke(f.ExpectWrite("admin", write, statetest.Succeeded).Grant), statetest.Succeeded)
-	f.AdvanceTime(24 * time.Hour)
-	for range 18 {
-		f.AdvanceTime(10 * time.Minute)
-		f.IssueGrant("other", time.Minute)
-	}
-	f.Now = lastCorrectTime.Add(3 * time.Hour)
-	f.RestoreState(lastCorrectTime)
-	f.AcceptGrantsAsRecovery()
-	f.AdvanceTime(wrongTime.Sub(f.Now))
-	expectWronglyAcceptedWrite(f, "admin", write)
 }
 
 // A wildcard shape that had over 16 grants counts against the limit for another hour after all of them are revoked.

@@ -15,6 +15,7 @@ import (
 	"polaris.example/grantd/internal/protocol/clock"
 	"polaris.example/grantd/internal/protocol/recovery"
 	"polaris.example/grantd/internal/state"
+	"polaris.example/grantd/internal/state/auditlog"
 	"polaris.example/grantd/internal/state/kv"
 	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/queries"
@@ -39,6 +40,7 @@ var errNoCluster = apierror.New(apierror.FailedPrecondition, "a test server has 
 type replica struct {
 	store     kv.Store
 	machine   *state.Machine
+	archive   auditlog.MemoryArchive
 	checker   *check.Checker
 	startTime time.Time
 
@@ -56,7 +58,7 @@ func newReplica() (*replica, error) {
 		return nil, err
 	}
 	r := &replica{store: store, startTime: time.Now()}
-	if r.machine, err = state.Open(store, state.Options{}); err != nil {
+	if r.machine, err = state.Open(store, state.Options{AuditArchive: &r.archive}); err != nil {
 		return nil, err
 	}
 	r.checker, r.publisher = check.NewChecker(func() clock.Reading { return clock.Reading{} }, &check.RoundRequests{})
@@ -96,6 +98,9 @@ func (r *replica) applyEntry(data *wire.LogEntry) (state.Applied, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	now, previousIndex := int64(r.readTime()), r.GetSummary().Index
+	if err := r.sealAuditRecords(model.Time(now)); err != nil {
+		return state.Applied{}, err
+	}
 	data.Clock = &wire.ClockRecord{
 		EarliestUnixNanos: now,
 		LatestUnixNanos:   now,
@@ -111,6 +116,19 @@ func (r *replica) applyEntry(data *wire.LogEntry) (state.Applied, error) {
 	r.publishView()
 	// The store would otherwise keep every change, to simulate a crash.
 	return applied, r.store.Flush()
+}
+
+// sealAuditRecords needs the mutex. It keeps the ends by cascade, which past lookups need, before nextFloor lets the state drop them.
+func (r *replica) sealAuditRecords(nextFloor model.Time) error {
+	if !r.archive.IsSealDue(r.GetSummary().GetLastAuditSequence(), nextFloor) {
+		return nil
+	}
+	reader, err := r.machine.NewReader()
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	return r.archive.SealBacklog(reader.OpenAuditLog())
 }
 
 // publishView needs the mutex. It returns the time of the new View.
@@ -149,7 +167,13 @@ func (r *replica) WaitForChecks(_ context.Context, batch *check.Batch, resume fu
 
 func (r *replica) Read(_ context.Context, caller *wire.Caller, query func(*queries.Reader, model.Interval) error) error {
 	r.refreshView()
-	read := &check.Read{Caller: caller, Query: query}
+	read := &check.Read{Caller: caller, Query: func(reader *queries.Reader, interval model.Interval) error {
+		if interval.Latest == model.MaxTime {
+			// An entry was applied between the View and the snapshot, so the View's time is below the snapshot's floor.
+			interval = r.refreshView()
+		}
+		return query(reader, interval)
+	}}
 	for !r.checker.TryRead(read) {
 		if err := r.applyTick(); err != nil {
 			return err

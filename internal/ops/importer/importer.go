@@ -25,6 +25,7 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/base/loadwindow"
+	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/model/writekind"
 	"polaris.example/grantd/internal/state"
@@ -206,6 +207,7 @@ func (i *Importer) Send(ctx context.Context, input io.Reader, writer Writer) err
 // createGroups ignores a name that is taken. If its group was deleted, the cluster refuses the rows.
 func (i *Importer) createGroups(ctx context.Context, writer Writer) error {
 	delete(i.groups, "")
+	delete(i.groups, model.EveryoneGroup) // It exists without a creation.
 	for names := range slices.Chunk(slices.Sorted(maps.Keys(i.groups)), batchRowCount) {
 		request := &pb.BatchWriteRequest{}
 		for _, name := range names {

@@ -2,7 +2,6 @@ package audit
 
 import (
 	"bytes"
-	"cmp"
 	"crypto/sha256"
 	"fmt"
 
@@ -90,8 +89,7 @@ func (b *SegmentBuilder) Reset(historyID uint64) {
 // SetLastHash sets the hash of the last record.
 func (b *SegmentBuilder) SetLastHash(hash []byte) { b.header.LastHash = hash }
 
-// GetCascades returns a partial copy of each record that has a cascade: its sequence, index and floor, and the changes
-// for which IsCascade is true. Its other events are nil. Encode stores what the caller sets beside each of these records.
+// GetCascades returns each record that has a cascade, in the form of AddRecord. Encode stores what the caller sets beside each.
 func (b *SegmentBuilder) GetCascades() []*wire.SegmentRecord { return b.cascades }
 
 // AddRecord adds the encoding of a record after OmitRepeatedFields, without its hash and its evidence. It modifies evidence.
@@ -123,13 +121,12 @@ func (b *SegmentBuilder) AddRecord(record []byte, evidence []*pb.ClockEvidence) 
 	}
 	b.refusals, b.hasSuccess = events.refusals, b.hasSuccess || events.hasSuccess
 	h.RefusedBytes += uint64(events.refusedBytes)
-	if len(events.cascades) > 0 {
-		b.cascades = append(b.cascades, &wire.SegmentRecord{Record: &pb.AuditRecord{
-			Sequence: sequence, Index: fields.Find(record, recordIndex).Integer, TimeFloor: floor.toTime().ToProto(),
-			Calls: []*pb.AuditCall{{Events: events.cascades}},
-		}})
+	if !events.hasCascade {
+		return nil
 	}
-	return events.err
+	decoded := &pb.AuditRecord{}
+	b.cascades = append(b.cascades, &wire.SegmentRecord{Record: decoded})
+	return decoded.UnmarshalVT(record)
 }
 
 // FinishStep calls AfterStep.
@@ -221,14 +218,12 @@ func (b *SegmentBuilder) verifyColumns() error {
 
 // eventScanner collects what a segment needs from the events of one encoded record.
 type eventScanner struct {
-	filter                   *filterBuilder
-	afterEvent               func()
-	eventCount, refusedBytes int
-	refusals                 []byte
-	hasSuccess               bool
-	// cascades has the events up to the last cascade, of which the others are nil.
-	cascades []*pb.AuditEvent
-	err      error
+	filter       *filterBuilder
+	afterEvent   func()
+	refusedBytes int
+	refusals     []byte
+	hasSuccess   bool
+	hasCascade   bool
 }
 
 func (s *eventScanner) scanRecord(record []byte) {
@@ -257,7 +252,6 @@ func (s *eventScanner) scanCall(call []byte) {
 			uncountedCaller = nil
 		}
 		s.hasSuccess = s.hasSuccess || !isRefused
-		s.eventCount++
 		s.afterEvent()
 	}
 }
@@ -271,7 +265,7 @@ func (s *eventScanner) scanEvent(event []byte) (isRefused bool) {
 			change := parseChange(field.Content, fields.Find(event, eventWrite).Content)
 			s.filter.addChange(change)
 			if change.isCascading && isRevocation(change.kind) {
-				s.addCascade(field.Content)
+				s.hasCascade = true
 			}
 		case eventAdditionalChanges:
 			s.filter.addChange(parseChange(field.Content, nil))
@@ -279,11 +273,4 @@ func (s *eventScanner) scanEvent(event []byte) (isRefused bool) {
 		}
 	}
 	return isRefused
-}
-
-func (s *eventScanner) addCascade(encodedChange []byte) {
-	change := &pb.Change{}
-	s.err = cmp.Or(s.err, change.UnmarshalVT(encodedChange))
-	s.cascades = append(s.cascades, make([]*pb.AuditEvent, s.eventCount-len(s.cascades))...)
-	s.cascades = append(s.cascades, &pb.AuditEvent{Change: change})
 }

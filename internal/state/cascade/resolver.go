@@ -64,24 +64,29 @@ func (r *resolver) resolveRecord(result *wire.SegmentRecord, grantees []string) 
 	}
 	result.HasUnknownCascade = model.TimeFromProto(result.Record.TimeFloor) <= r.view.Summary.Floor.Add(-model.RetryWindow)
 	t := traversal{
-		resolver: r, record: result.Record, selectedGrantees: grantees, isCreated: map[model.ID]bool{},
-		isVisited: map[model.ID]bool{}, isListedMembership: map[model.ID]bool{}, createdCounts: map[removalTarget]int{},
+		resolver: r, record: result.Record, selectedGrantees: grantees, isUncreated: map[model.ID]bool{},
+		isVisited: map[model.ID]bool{}, isListedMembership: map[model.ID]bool{}, uncreatedCounts: map[removalTarget]int{},
 	}
-	var position uint32
+	var events []*pb.AuditEvent
 	for _, call := range result.Record.Calls {
-		for _, event := range call.Events {
-			for _, change := range audit.ListChanges(event) {
-				if kind := change.GetKind(); kind == pb.Change_GRANT_CREATED || kind == pb.Change_MEMBER_ADDED {
-					for _, id := range auditlog.ListRecordIDs(change) {
-						t.isCreated[id] = true
-					}
-				} else if audit.IsCascade(change) || audit.IsCascade(event.GetChange()) {
-					for _, end := range t.listEnds(change) {
-						result.CascadeEnds = append(result.CascadeEnds, &wire.CascadeEnd{EventPosition: position, Change: end})
-					}
-				}
+		events = append(events, call.Events...)
+	}
+	for _, event := range events {
+		for _, id := range listCreatedIDs(event) {
+			t.isUncreated[id] = true
+		}
+	}
+	for position, event := range events {
+		for _, id := range listCreatedIDs(event) {
+			delete(t.isUncreated, id)
+		}
+		for _, change := range audit.ListChanges(event) {
+			if !audit.IsCascade(change) && !audit.IsCascade(event.GetChange()) {
+				continue
 			}
-			position++
+			for _, end := range t.listEnds(change) {
+				result.CascadeEnds = append(result.CascadeEnds, &wire.CascadeEnd{EventPosition: uint32(position), Change: end})
+			}
 		}
 	}
 }

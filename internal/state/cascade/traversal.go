@@ -17,12 +17,12 @@ type traversal struct {
 	record *pb.AuditRecord
 	// selectedGrantees is the argument of ResolveCascades.
 	selectedGrantees []string
-	// isCreated has the grants and memberships that the events so far have created.
-	isCreated map[model.ID]bool
+	// isUncreated has the grants and memberships that the later events create. The other records of the log entry can create some too.
+	isUncreated map[model.ID]bool
 	// isVisited and isListedMembership are needed because a batch can revoke one tree many times, or each of its subtrees.
 	isVisited, isListedMembership map[model.ID]bool
-	// createdCounts has the size of isCreated at the last removal of each target.
-	createdCounts map[removalTarget]int
+	// uncreatedCounts has the size of isUncreated at the last removal of each target.
+	uncreatedCounts map[removalTarget]int
 	// isRepeated is true if an earlier event has removed the present target, so only the records of this log entry remain.
 	isRepeated bool
 }
@@ -32,11 +32,11 @@ type removalTarget struct{ subject, grantID, entitlementID, group, membershipID 
 // listEnds returns the memberships and grants that change ended, and that no earlier event of the record has.
 func (t *traversal) listEnds(change *pb.Change) []*pb.Change {
 	target := removalTarget{change.Subject, change.GrantId, change.EntitlementId, change.Group, strings.Join(change.MembershipIds, " ")}
-	createdCount, isRepeated := t.createdCounts[target]
-	if isRepeated && createdCount == len(t.isCreated) {
+	uncreatedCount, isRepeated := t.uncreatedCounts[target]
+	if isRepeated && uncreatedCount == len(t.isUncreated) {
 		return nil
 	}
-	t.createdCounts[target], t.isRepeated = len(t.isCreated), isRepeated
+	t.uncreatedCounts[target], t.isRepeated = len(t.isUncreated), isRepeated
 	ends := t.listMembershipEnds(change)
 	if t.selectedGrantees == nil || t.hasRevokedGrant(t.selectedGrantees, t.record.Index) {
 		ends = append(ends, t.listCascadeEnds(change)...)
@@ -46,7 +46,7 @@ func (t *traversal) listEnds(change *pb.Change) []*pb.Change {
 
 // isCandidate reports whether the present event can have ended the grant or the membership with id, by its creation.
 func (t *traversal) isCandidate(id model.ID) bool {
-	return id.GetIndex() < t.record.Index && !t.isRepeated || id.GetIndex() == t.record.Index && t.isCreated[id]
+	return id.GetIndex() < t.record.Index && !t.isRepeated || id.GetIndex() == t.record.Index && !t.isUncreated[id]
 }
 
 // listMembershipEnds returns the memberships that ended with the subject or the group that change removed.
@@ -142,4 +142,14 @@ func (t *traversal) listCascadeRoots(change *pb.Change) (roots []model.ID) {
 		return t.listElevations(change.EntitlementId)
 	}
 	return nil
+}
+
+// listCreatedIDs returns the grants and memberships that event creates.
+func listCreatedIDs(event *pb.AuditEvent) (ids []model.ID) {
+	for _, change := range audit.ListChanges(event) {
+		if kind := change.GetKind(); kind == pb.Change_GRANT_CREATED || kind == pb.Change_MEMBER_ADDED {
+			ids = append(ids, auditlog.ListRecordIDs(change)...)
+		}
+	}
+	return ids
 }

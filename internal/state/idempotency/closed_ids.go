@@ -26,12 +26,31 @@ const dataLossShiftDivisor = 1000
 // began after lastCorrectTime, so it has lasted at most until presentTime.
 func CloseReclaimedIDs(t *tables.Transaction, lastCorrectTime, presentTime model.Time) {
 	floor := t.Summary.Floor
-	start := floor.Add(-presentTime.Sub(lastCorrectTime) - MaxSkew)
-	end := floor.Add(-model.RetryWindow)
-	// The restore itself closes the IDs up to presentTime.
-	if max(start, presentTime) < end {
-		closed := &wire.StoredClosedIDs{StartUnixNanos: int64(start), EndUnixNanos: int64(end), LastCorrectUnixNanos: int64(lastCorrectTime)}
-		t.Outcomes.AddClosedIDs(closed)
+	lastPeriod := model.Interval{Earliest: floor.Add(-presentTime.Sub(lastCorrectTime)), Latest: floor}
+	periods := []model.Interval{lastPeriod}
+	if t.HasRule(migration.EveryClockStepClosesIDs) {
+		periods = t.Restore.TakeFloorPeriods(lastCorrectTime)
+		last := &periods[len(periods)-1]
+		last.Earliest = min(last.Earliest, lastPeriod.Earliest)
+	}
+	// Merging keeps the open timestamp of each range out of the others.
+	var ranges []model.Interval
+	for _, period := range slices.Backward(periods) {
+		// The restore itself closes the IDs of the times up to presentTime.
+		if period.Latest <= presentTime {
+			break
+		}
+		start, end := period.Earliest.Add(-MaxSkew), min(period.Latest.Add(2*MaxSkew), floor.Add(-model.RetryWindow))
+		if later := len(ranges) - 1; later >= 0 && end.Add(MaxSkew) >= ranges[later].Earliest {
+			ranges[later].Earliest = min(ranges[later].Earliest, start)
+		} else if max(start, presentTime) < end {
+			ranges = append(ranges, model.Interval{Earliest: start, Latest: end})
+		}
+	}
+	for _, closed := range ranges {
+		t.Outcomes.AddClosedIDs(&wire.StoredClosedIDs{
+			StartUnixNanos: int64(closed.Earliest), EndUnixNanos: int64(closed.Latest), LastCorrectUnixNanos: int64(lastCorrectTime),
+		})
 	}
 }
 

@@ -77,6 +77,7 @@ const (
 	PrefixReinstatements     = 'U'
 	PrefixSpellings          = 'V'
 	PrefixShapes             = 'W'
+	PrefixSuspensionHistory  = 'Y'
 	PrefixRole               = 'a'
 	PrefixListing            = 'b'
 	PrefixRevokedCertificate = 'c'

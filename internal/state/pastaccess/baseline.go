@@ -10,7 +10,6 @@ import (
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/state/entity"
-	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/wire"
 )
@@ -84,12 +83,6 @@ func listPolicyEvents(view *tables.Snapshot) (events []*pb.AuditEvent) {
 				Operation: &pb.Write_PutDenyRule{PutDenyRule: &pb.PutDenyRuleRequest{ExceptGroups: rule.ExceptGroups, NotBefore: rule.NotBefore}},
 			},
 		})
-	}
-	if view.HasRule(migration.SuspensionsExcludeFromEveryone) {
-		for _, subject := range view.Summary.Access.ListSuspendedSubjects() {
-			change := &pb.Change{Kind: pb.Change_SUBJECT_SUSPENDED, Subject: subject, ExcludesFromEveryone: true}
-			events = append(events, &pb.AuditEvent{Change: change})
-		}
 	}
 	for source := range view.Summary.WalkEntitlements() {
 		events = append(events, &pb.AuditEvent{Change: entity.NewEntitlementChange(pb.Change_ENTITLEMENT_CREATED, source.Entitlement)})

@@ -27,11 +27,6 @@ func (s *State) applyEvent(event auditlog.Event) {
 		}
 	case audit.IsSubjectRevocation(kind):
 		s.revokeHolder(event.Subject)
-		if event.ExcludesFromEveryone {
-			s.isSuspended[event.Subject] = true
-		}
-	case kind == pb.Change_SUBJECT_REINSTATED:
-		delete(s.isSuspended, event.Subject)
 	case kind == pb.Change_GROUP_DELETED:
 		s.deleteGroup(event.Group)
 	case kind == pb.Change_ENTITLEMENT_CREATED:

@@ -21,6 +21,10 @@ type Question struct {
 	HistoryID         uint64
 	At                model.Time
 	Subject, Resource string
+	// Within limits the access of Subject to the grants that have a path in common with it.
+	Within model.Pattern
+	// IsSuspended is true if the grants to everyone excluded Subject at that time.
+	IsSuspended bool
 }
 
 // Loader reads the changes that bear on a Question. Each pass over the log finds the groups and the parents that the next one must read.
@@ -89,13 +93,18 @@ func (l *Loader) Continue(log *auditlog.Reader) (*State, *apierror.Error) {
 		if selection := l.selectNextPass(); selection != nil {
 			l.replay = auditlog.NewReplay(selection, l.baseline, l.question.At)
 		} else {
-			l.state = buildState(l.events, l.question.At)
+			l.state = buildState(l.events, l.question)
 		}
 	}
 	return l.state, nil
 }
 
 func (l *Loader) addEvent(event auditlog.Event) {
+	pattern := model.Pattern{Text: event.Resource, HasWildcards: event.HasWildcards}
+	// The ancestors of a grant cover its pattern, so they remain whenever it does.
+	if l.question.Subject != "" && audit.IsGrantChange(event.Kind) && !pattern.Intersects(l.question.Within) {
+		return
+	}
 	known, isKnown := l.grantsByID[event.GrantId]
 	isCreation := event.Kind == pb.Change_GRANT_CREATED
 	isMissingCreation := isCreation && isKnown && isRenewedDelegation(known)
@@ -106,7 +115,6 @@ func (l *Loader) addEvent(event auditlog.Event) {
 		l.grantsByID[event.GrantId] = event
 	}
 	l.events = append(l.events, event)
-	pattern := model.Pattern{Text: event.Resource, HasWildcards: event.HasWildcards}
 	switch isGrant, isMembership := audit.IsGrantChange(event.Kind), audit.IsMembershipChange(event.Kind); {
 	case event.Kind == pb.Change_GRANT_REVOKED, event.Kind == pb.Change_MEMBER_REMOVED:
 	case l.question.Subject != "" && isMembership:

@@ -25,8 +25,6 @@ type State struct {
 	actionSets   map[string]model.ActionSet
 	conditions   map[string]model.Condition
 	denyRules    map[string]*pb.DenyRule
-	// isSuspended has the subjects that the grants to everyone exclude.
-	isSuspended map[string]bool
 	// idsByHolder is for the revocation of a subject. lastSequence is that of the newest ID so far.
 	idsByHolder  map[string][]model.ID
 	lastSequence uint64
@@ -38,11 +36,12 @@ type State struct {
 const policyIndex = 1
 
 // buildState applies events in the order of the log. Two passes can select one event, and applying it twice in a row changes nothing.
-func buildState(events []auditlog.Event, at model.Time) *State {
+func buildState(events []auditlog.Event, question Question) *State {
+	at := question.At
 	s := &State{
 		at: at, graph: index.New(), records: map[model.ID]entity.Grant{}, idsByListing: map[keyspace.Listing][]model.ID{},
 		actionSets: map[string]model.ActionSet{}, conditions: map[string]model.Condition{}, denyRules: map[string]*pb.DenyRule{},
-		idsByHolder: map[string][]model.ID{}, pathsByDelegator: map[string][]model.ID{}, isSuspended: map[string]bool{},
+		idsByHolder: map[string][]model.ID{}, pathsByDelegator: map[string][]model.ID{},
 	}
 	slices.SortStableFunc(events, func(a, b auditlog.Event) int { return slices.Compare(a.Order[:], b.Order[:]) })
 	for _, event := range events {
@@ -58,8 +57,8 @@ func buildState(events []auditlog.Event, at model.Time) *State {
 	for _, id := range ids {
 		s.indexRecord(s.records[id])
 	}
-	for subject := range s.isSuspended {
-		s.graph.SetSubjectSuspension(model.SubjectSuspension{Subject: subject, IsSuspended: true, ChangedIndex: policyIndex})
+	if question.IsSuspended {
+		s.graph.SetSubjectSuspension(model.SubjectSuspension{Subject: question.Subject, IsSuspended: true, ChangedIndex: policyIndex})
 	}
 	for _, condition := range s.conditions {
 		s.graph.PutCondition(condition)

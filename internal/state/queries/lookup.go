@@ -159,7 +159,7 @@ func listResources(
 	if refusal != nil {
 		return nil, r.finishQuery(0, refusal)
 	}
-	p, refusal := openLookupPage(r, interval, request, pastaccess.Question{Subject: subject},
+	p, refusal := openLookupPage(r, interval, request, pastaccess.Question{Subject: subject, Within: model.NewPattern(within)},
 		listTokenFields(request.AllGrants, subject, action, within)...)
 	if refusal != nil {
 		return nil, r.finishQuery(0, refusal)

@@ -10,6 +10,7 @@ import (
 	"polaris.example/grantd/internal/state/auditlog"
 	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/pastaccess"
+	"polaris.example/grantd/internal/state/tables"
 )
 
 const (
@@ -56,7 +57,8 @@ func findBaseline(r *Reader, at model.Time) (*auditlog.Baseline, *apierror.Error
 		"the cluster has had a data loss or an upgrade from before version 0.4.0, and this replica answers only %s", earliest)
 }
 
-// loadPast continues to load the state for question, whose HistoryID it sets. It leaves p.first nil if that takes another page.
+// loadPast continues to load the state for question, whose HistoryID and IsSuspended it sets.
+// It leaves p.first nil if that takes another page.
 func (p *lookupPage) loadPast(r *Reader, question pastaccess.Question, interval model.Interval) *apierror.Error {
 	switch {
 	case question.At > interval.Latest:
@@ -77,6 +79,13 @@ func (p *lookupPage) loadPast(r *Reader, question pastaccess.Question, interval 
 	baseline, refusal := findBaseline(r, question.At)
 	if refusal != nil {
 		return refusal
+	}
+	if question.Subject != "" {
+		var isKnown bool
+		if question.IsSuspended, isKnown = tables.FindPastSuspension(r.view.View, question.Subject, question.At); !isKnown {
+			return apierror.NewForField(apierror.FailedPrecondition, atField,
+				"the suspension of %s has changed too often since that time", model.Quote(question.Subject))
+		}
 	}
 	question.HistoryID = r.summary.GetHistoryID()
 	log, loader := r.OpenAuditLog(), r.histories.pastAccess.TakeLoader(question, baseline)

@@ -9,6 +9,7 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/base/testutil"
+	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/state/statetest"
 )
 
@@ -27,8 +28,8 @@ func listPastReaders(f *statetest.Fixture, at *timestamppb.Timestamp) string {
 }
 
 // countPastResources counts the results of all pages of subject's lookup at a time after all writes so far.
-func countPastResources(f *statetest.Fixture, subject, within string) (resultCount int, err error) {
-	request := &pb.ListResourcesRequest{Subject: subject, Action: "read", Within: within, At: advancePastLookupTime(f)}
+func countPastResources(f *statetest.Fixture, subject string) (resultCount int, err error) {
+	request := &pb.ListResourcesRequest{Subject: subject, Action: "read", Within: "docs/**", At: advancePastLookupTime(f)}
 	for hasMore := true; hasMore; hasMore = request.PageToken != "" {
 		page, err := f.NewReader().ListResources(statetest.NewCaller("auditor"), request, f.GetInterval())
 		if err != nil {
@@ -99,4 +100,49 @@ func TestPastLookupAppliesTheSecondRevocationOfASubjectInOneEntry(t *testing.T) 
 		f.NewRevokeSubject("bob"), f.ParseWrite(`add_member {group: "sre" subject: "bob" ttl {seconds: 3600}}`), f.NewRevokeSubject("bob"))
 	f.ExpectCheck("bob", "docs/a", pb.Reason_REVOKED)
 	testutil.RequireEqual(t, "past subjects", listPastReaders(f, advancePastLookupTime(f)), "")
+}
+
+func TestPastLookupSkipsGrantsToEveryoneOutsideItsPattern(t *testing.T) {
+	f := statetest.NewFixture(t)
+	f.RunWrite("admin", grantFormat, `subject: "alice"`)
+	for batchIndex := range 132 {
+		writes := make([]*pb.Write, 1000)
+		for index := range writes {
+			writes[index] = f.NewGrant("", time.Hour)
+			request := writes[index].GetGrant()
+			request.Group, request.Resource, request.DelegationDepth = "*", fmt.Sprintf("wiki/%d/%d", batchIndex, index), 0
+		}
+		applyAdminWrites(f, writes...)
+	}
+	resultCount, err := countPastResources(f, "alice")
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, "past resource count", resultCount, 1)
+}
+
+func TestPastLookupOmitsAGrantToEveryoneForACaseVariantOfASuspendedSubject(t *testing.T) {
+	f := statetest.NewFixture(t)
+	f.RunWrite("admin", grantFormat, `group: "*"`)
+	f.RunWrite("admin", statetest.PutUserFormat, "u", "ann", 0)
+	f.RunWrite("admin", statetest.Deactivation)
+	f.ExpectCheck("aNN", "docs/a", pb.Reason_REVOKED)
+	resultCount, err := countPastResources(f, "ann")
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, "past resource count of ann", resultCount, 0)
+	resultCount, err = countPastResources(f, "aNN")
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, "past resource count of aNN", resultCount, 0)
+}
+
+func TestPastLookupIsRefusedBeforeTheStoredChangesOfASuspension(t *testing.T) {
+	f := statetest.NewFixture(t)
+	f.RunWrite("admin", grantFormat, `group: "*"`)
+	request := &pb.ListResourcesRequest{Subject: "alice", Action: "read", At: advancePastLookupTime(f)}
+	for range 65 {
+		applyAdminWrites(f, f.NewSuspension("alice"), f.NewReinstatement("alice"))
+	}
+	_, err := f.NewReader().ListResources(statetest.NewCaller("auditor"), request, f.GetInterval())
+	statetest.RequireReason(t, apierror.From(err), apierror.FailedPrecondition)
+	resultCount, err := countPastResources(f, "alice")
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, "past resource count after the last change", resultCount, 1)
 }

@@ -94,8 +94,7 @@ func (w PolicyWriter) RevokeCertificate(serialNumber string) {
 func (w PolicyWriter) PutSuspension(subject string, isByProvisioner bool, provisioner string) {
 	t := w.transaction
 	wasSuspended := t.Summary.Access.IsSuspended(subject)
-	w.getMutableAccess().SuspendSubject(subject)
-	w.publishSuspension(subject)
+	w.changeSuspension(subject, func(policy *access.Policy) { policy.SuspendSubject(subject) })
 	if t.HasRule(migration.SuspensionsNameProvisioner) {
 		// A suspension that is repeated after a data loss can be all that remains of a user.
 		suspension := &wire.StoredSuspension{ByProvisioner: true, BeganInFormat4: !t.Summary.Access.IsQuarantined()}
@@ -115,8 +114,7 @@ func (w PolicyWriter) PutSuspension(subject string, isByProvisioner bool, provis
 func (w PolicyWriter) DeleteSuspension(subject string) {
 	t := w.transaction
 	t.GetPersonWriter().SetRefusedUserIDs(subject, nil)
-	w.getMutableAccess().ReinstateSubject(subject)
-	w.publishSuspension(subject)
+	w.changeSuspension(subject, func(policy *access.Policy) { policy.ReinstateSubject(subject) })
 	t.deleteValue(newSuspensionKey(subject))
 	t.Directory.deleteSuspendedUser(subject)
 	t.Requests.countReinstatement(subject)

@@ -228,6 +228,5 @@ func (w SpellingWriter) setSuspensionIgnoresCase(subject string, ignoresCase boo
 	suspension := t.GetSuspension(subject)
 	suspension.IgnoresCase = ignoresCase
 	t.putValue(newSuspensionKey(subject), suspension)
-	t.Policy.getMutableAccess().SetSuspensionIgnoresCase(subject, ignoresCase)
-	t.Policy.publishSuspension(subject)
+	t.Policy.changeSuspension(subject, func(policy *access.Policy) { policy.SetSuspensionIgnoresCase(subject, ignoresCase) })
 }

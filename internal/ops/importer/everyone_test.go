@@ -27,8 +27,7 @@ func (validatingWriter) BatchWrite(_ context.Context, request *pb.BatchWriteRequ
 	return response, nil
 }
 
-// An import with CreateGroups tries to create the group "*" for a row that grants to everyone, and so imports nothing.
-func TestKnownIssueImportCreatesTheGroupOfEveryone(t *testing.T) {
+func TestImportDoesNotCreateTheGroupOfEveryone(t *testing.T) {
 	const input = "group,resource,actions,expires_at\n*,docs,read,2030-01-01T00:00:00Z\n"
 	importer := &Importer{
 		CreateGroups:   true,
@@ -37,7 +36,5 @@ func TestKnownIssueImportCreatesTheGroupOfEveryone(t *testing.T) {
 		ReportProgress: func(int) {},
 	}
 	testutil.RequireNoError(t, importer.Validate(t.Context(), strings.NewReader(input), func(Request) error { return nil }))
-	testutil.ExpectFailure(t, "create groups", func() error {
-		return importer.Send(t.Context(), strings.NewReader(input), validatingWriter{})
-	})
+	testutil.RequireNoError(t, importer.Send(t.Context(), strings.NewReader(input), validatingWriter{}))
 }
