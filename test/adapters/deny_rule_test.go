@@ -76,7 +76,8 @@ func (f *fixture) requireDenyRulesReachObjects(s *apiServer) {
 	}{
 		{
 			shop + "/secrets/database", "get:secrets",
-			[]string{"get secrets --namespace shop", "get secrets --all-namespaces", "get --raw /api/v1/watch/secrets?timeoutSeconds=1"},
+			[]string{"get secrets --namespace shop", "get secrets --all-namespaces", "get --raw /api/v1/watch/secrets?timeoutSeconds=1",
+				"delete --raw /api/v1/namespaces/shop/secrets?dryRun=All", "delete --raw /api/v1/namespaces/shop/secrets/database?dryRun=All"},
 			[]string{"get secrets --namespace default", "get pods --all-namespaces"},
 		},
 		{
@@ -96,7 +97,11 @@ func (f *fixture) requireDenyRulesReachObjects(s *apiServer) {
 		{shop + "/events/**", "get", []string{"get events.events.k8s.io --namespace shop"}, []string{"get events --namespace default"}},
 		{
 			shop + "/widgets.example.com/**", "delete",
-			[]string{"delete --raw /apis/apiextensions.k8s.io/v1/customresourcedefinitions/widgets.example.com"},
+			[]string{
+				"delete --raw /apis/apiextensions.k8s.io/v1/customresourcedefinitions/widgets.example.com",
+				"delete --raw /apis/apiextensions.k8s.io/v1/customresourcedefinitions?fieldSelector=metadata.name=widgets.example.com",
+				"delete --raw /apis/apiextensions.k8s.io/v1/customresourcedefinitions?labelSelector=a=b",
+			},
 			[]string{"delete --raw /apis/apiextensions.k8s.io/v1/customresourcedefinitions/gadgets.example.com"},
 		},
 		{shop + "/**", "*", []string{"get pods --all-namespaces"}, []string{"get nodes,clusterroles", "get pods --namespace default"}},

@@ -17,6 +17,7 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
 )
 
@@ -89,6 +90,9 @@ func MapRequestTarget(prefix, target string) (string, *apierror.Error) {
 	if !strings.HasPrefix(path, "/") || strings.Contains(path, "#") {
 		return "", apierror.NewInvalid("path", `%.64q must start with "/" and have no fragment`, path)
 	}
+	if err := ValidateLength("path", path); err != nil {
+		return "", err
+	}
 	names := strings.Split(strings.TrimSuffix(path, "/"), "/")[1:]
 	for index, segment := range names {
 		var err error
@@ -120,4 +124,18 @@ func decodeSegment(segment string) (string, error) {
 		return name, nil
 	}
 	return "", fmt.Errorf("segment %.64q %s", segment, problem)
+}
+
+// ValidateLength refuses texts that no resource can hold together, even if each byte is percent-encoded.
+// Call it before a mapping, which takes many times the memory of its input.
+func ValidateLength(field string, texts ...string) *apierror.Error {
+	byteCount := 0
+	for _, text := range texts {
+		byteCount += len(text)
+	}
+	if byteCount > len("%00")*model.MaxResourceBytes {
+		return apierror.NewForField(apierror.LimitExceeded, field,
+			"has %d bytes; the limit of a resource is %d", byteCount, model.MaxResourceBytes)
+	}
+	return nil
 }

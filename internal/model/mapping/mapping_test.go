@@ -82,3 +82,9 @@ func FuzzMapRequestTarget(f *testing.F) {
 		}
 	})
 }
+
+func TestOversizedPathIsRefusedBeforeItIsSplit(t *testing.T) {
+	if _, err := MapRequestTarget("a", strings.Repeat("/a", 1<<19)); err == nil {
+		t.Error("a path of 1 MiB was mapped, expected a refusal")
+	}
+}

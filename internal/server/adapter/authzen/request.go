@@ -119,6 +119,9 @@ func mapEntity(name string, e *entity, format func(*entity) string) field {
 	if e.Type == "" || e.ID == "" {
 		return field{err: apierror.NewInvalid(name, "requires a type and an id that are not empty")}
 	}
+	if err := mapping.ValidateLength(name, e.Type, e.ID); err != nil {
+		return field{err: err}
+	}
 	return field{value: format(e)}
 }
 

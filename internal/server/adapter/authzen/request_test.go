@@ -31,3 +31,12 @@ func FuzzMapRequest(f *testing.F) {
 		}
 	})
 }
+
+func TestOversizedEntityIsRefusedBeforeItIsMapped(t *testing.T) {
+	long := &entity{Type: strings.Repeat("/", 1<<20), ID: "a"}
+	for _, err := range []*apierror.Error{mapEntity("resource", long, formatResource).err, requireType("resource", long)} {
+		if !adapter.IsInvalidQuery(err) {
+			t.Errorf("got %v, expected the refusal of an invalid query", err)
+		}
+	}
+}

@@ -86,7 +86,7 @@ func requireType(name string, e *entity) *apierror.Error {
 	if e == nil || e.Type == "" {
 		return apierror.NewInvalid(name, "requires a type that is not empty")
 	}
-	return nil
+	return mapping.ValidateLength(name, e.Type)
 }
 
 func (s *search) findSubjects(ctx context.Context) error {

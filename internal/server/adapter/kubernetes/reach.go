@@ -31,7 +31,7 @@ var clusterScopedResources = map[string][]string{
 
 // impliedVerbs has, for each verb, the other verbs whose effect it has on an object. The response to a change contains the object.
 var impliedVerbs = map[string][]string{
-	"list": {"get"}, "watch": {"get", "list"}, "deletecollection": {"delete"}, "update": {"get"}, "patch": {"get"},
+	"list": {"get"}, "watch": {"get", "list"}, "deletecollection": {"delete", "get"}, "delete": {"get"}, "update": {"get"}, "patch": {"get"},
 }
 
 // separateSubresources neither show nor change their object.
@@ -52,13 +52,17 @@ func mapReach(root string, attributes *resourceAttributes) (reach model.Reach) {
 		verbs, reach.Resources = []string{"delete"}, []string{mapResource(root, &object)}
 	case attributes.Subresource != "":
 		verbs, reach.Resources = append([]string{verb}, verbs...), []string{mapResource(root, &object)}
-	case verb == "list" || verb == "watch" || verb == "deletecollection":
+	case verb == "list" || verb == "watch":
 		reach.Resources = listObjectPatterns(root, attributes)
+	case verb == "deletecollection":
+		reach.Resources = append(listObjectPatterns(root, attributes), listContainedPatterns(root, attributes)...)
 	case verb == "create" && attributes.Name == "":
 		// The name is in the request's body, which a review lacks.
 		reach.Resources = []string{mapResource(root, attributes) + "/" + model.AnySegment}
 	case verb == "delete" && attributes.Name != "":
-		reach.Resources = listContainedPatterns(root, attributes)
+		if reach.Resources = listContainedPatterns(root, attributes); reach.Resources != nil {
+			verbs = nil // The response has none of the contained objects.
+		}
 		if attributes.Resource == "namespaces" {
 			reach.Actions = []string{mapAction(&resourceAttributes{Verb: verb, Resource: "secrets"})}
 		}
@@ -75,6 +79,9 @@ func listContainedPatterns(root string, attributes *resourceAttributes) []string
 	case attributes.Group == "" && attributes.Resource == "namespaces":
 		return []string{root + "/namespaces/" + name + model.SubtreeSuffix}
 	case attributes.Group == "apiextensions.k8s.io" && attributes.Resource == "customresourcedefinitions":
+		if attributes.Name == "" {
+			return []string{root + "/namespaces" + model.SubtreeSuffix, root + "/cluster" + model.SubtreeSuffix}
+		}
 		resource, group, _ := strings.Cut(attributes.Name, ".")
 		return listObjectPatterns(root, &resourceAttributes{Resource: resource, Group: group})
 	default:

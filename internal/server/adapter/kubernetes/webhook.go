@@ -139,7 +139,7 @@ func (h handler) serveReview(writer http.ResponseWriter, request *http.Request) 
 // or the collection of a list or watch of one name, which the API server takes from a field selector.
 func (s reviewSpec) findWiderResource(cluster string) (resource string, exists bool) {
 	switch attributes := s.Resource; {
-	case attributes == nil || attributes.Name == "":
+	case attributes == nil || attributes.Name == "" || s.validateLength() != nil:
 		return "", false
 	case getProxiedName(attributes) != attributes.Name:
 		return mapResource(resourceRoot+cluster, withName(attributes, getProxiedName(attributes))), true
@@ -170,6 +170,8 @@ func mapReview(cluster string, spec reviewSpec) (model.Query, *apierror.Error) {
 	switch {
 	case (spec.Resource == nil) == (spec.NonResource == nil):
 		return model.Query{}, apierror.NewInvalid("spec", "requires exactly one of resourceAttributes and nonResourceAttributes")
+	case spec.validateLength() != nil:
+		return model.Query{}, spec.validateLength()
 	case spec.Resource != nil:
 		query := model.Query{Subject: spec.User, Action: mapAction(spec.Resource), Resource: mapResource(root, spec.Resource)}
 		failure, reach := model.ValidateQuery(query), mapReach(root, spec.Resource)
@@ -183,6 +185,14 @@ func mapReview(cluster string, spec reviewSpec) (model.Query, *apierror.Error) {
 		resource, err := mapping.MapRequestTarget(root+"/paths", (&url.URL{Path: spec.NonResource.Path}).EscapedPath())
 		return model.Query{Subject: spec.User, Action: spec.NonResource.Verb, Resource: resource}, err
 	}
+}
+
+// validateLength takes a spec with exactly one kind of attributes.
+func (s reviewSpec) validateLength() *apierror.Error {
+	if a := s.Resource; a != nil {
+		return mapping.ValidateLength("resourceAttributes", a.Verb, a.Namespace, a.Group, a.Resource, a.Name, a.Subresource)
+	}
+	return mapping.ValidateLength("nonResourceAttributes", s.NonResource.Path)
 }
 
 // mapResource returns root/{cluster|namespaces/NAMESPACE}/RESOURCE[.GROUP][/NAME[/SUBRESOURCE]].
