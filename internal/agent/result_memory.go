@@ -30,7 +30,12 @@ func (b *backend) reserveResults(ctx context.Context, fullMethodName string, req
 		class = admission.Urgent
 	}
 	charge, refusal := b.admission.StartRequest(authn.GetCaller(ctx).GetSubject(), class)
-	if refusal == nil {
+	switch {
+	case refusal != nil:
+	case byteCount > admission.MaxSmallBytes:
+		// A first large reservation can exceed its share, which must not be the share of the caller's small writes.
+		refusal = charge.ReserveDerivedMemory(ctx, byteCount)
+	default:
 		refusal = charge.ReserveMemory(ctx, byteCount, true)
 	}
 	return charge, refusal
