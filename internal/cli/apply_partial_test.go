@@ -44,9 +44,10 @@ func TestMemberThatWasPrunedWithoutAMarkerCanBeDeclaredAgain(t *testing.T) {
 
 func TestDeletedGroupOfAnotherOwnerDoesNotBlockAFile(t *testing.T) {
 	for name, items := range map[string]string{
-		"grant":      "- {group: o, actions: read, resource: b}",
-		"membership": "groups: [{name: g}]\nmemberships: [{group: g, member_group: o}, {group: o, subject: u2}]",
-		"condition":  "conditions: [{name: c, expression: 'true', required_groups: o}]",
+		"grant":       "- {group: o, actions: read, resource: b}",
+		"membership":  "groups: [{name: g}]\nmemberships: [{group: g, member_group: o}, {group: o, subject: u2}]",
+		"entitlement": "entitlements: [{name: e, resource: c, actions: read, requesters: {subjects: [%[1]s], stored_groups: o}}]",
+		"condition":   "conditions: [{name: c, expression: 'true', required_groups: o}]",
 		"deny rule": "- {subject: u0, actions: read, resource: b, ttl: 9d}\n" +
 			"deny_rules: [{name: r, actions: read, resource: b, except_groups: o}]",
 	} {
@@ -64,6 +65,50 @@ func TestDeletedGroupOfAnotherOwnerDoesNotBlockAFile(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestSetWithTheNameOfADeniedActionDoesNotBlockAFile(t *testing.T) {
+	f := newApplyFixture(t)
+	const content = fileHeader + "grants: [{subject: u0, actions: read, resource: a, ttl: 9d}]\n" +
+		"deny_rules: [{name: r, actions: read, resource: a}]"
+	f.applyFile(content, "")
+	f.applyFile("owner: other\naction_sets: [{name: read, actions: list}]", "")
+	for range 2 {
+		testutil.RequireNoError(t, f.server.AdvanceTime(13*time.Hour))
+		f.expectDenied("u0 read a")
+		f.applyFile(content, "", "~ deny_rule r")
+	}
+	f.expectCommand(2, strings.Replace(content, "name: r,", "name: new,", 1), "apply -", "is an action set")
+}
+
+func TestRemovedSetOfADenyRuleDoesNotBlockAFile(t *testing.T) {
+	for name, removeSet := range map[string]func(*applyFixture){
+		"pruned":  func(f *applyFixture) { f.applyFile("owner: other", "--prune") },
+		"deleted": func(f *applyFixture) { f.runCommands("action-set delete s") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newApplyFixture(t)
+			const format = fileHeader + "grants: [{subject: [%s], actions: [read, write], resource: a, ttl: 9d}]\n" +
+				"deny_rules: [{name: r, action_sets: s, resource: a}]"
+			f.applyFile("owner: other\naction_sets: [{name: s, actions: write}]", "")
+			f.applyFile(fmt.Sprintf(format, "u0, u1"), "")
+			removeSet(f)
+			for range 3 {
+				testutil.RequireNoError(t, f.server.AdvanceTime(13*time.Hour))
+				f.expectCommand(2, fmt.Sprintf(format, "u0"), "apply - --prune", "action_set s was removed")
+				f.runCommands("check u0 read a")
+				f.expectDenied("u1 read a", "u0 write a")
+			}
+		})
+	}
+}
+
+func TestOmittedApproverDoesNotMakeAnInvalidEntitlementValid(t *testing.T) {
+	f := newApplyFixture(t)
+	f.reuseSubject("lead")
+	const content = fileHeader +
+		"entitlements: [{name: e, resource: a, actions: read, requesters: {subjects: u0}, approvers: {subjects: lead}}]"
+	f.expectNoWrite(func() { f.expectCommand(2, content, "apply -", "required_approvals") })
 }
 
 const approvalTerms = ", required_approvals: 1, approvers: {subjects: lead}"
@@ -106,6 +151,10 @@ func TestWiderDefinitionFollowsTheStricterTermsOfAnEntitlement(t *testing.T) {
 		"disjoint set": {formatFile("read", ""), formatFile("write", approvalTerms)},
 		"narrower set": {formatFile("read, write", approvalTerms), formatFile("read, list", "")},
 		"denied set":   {formatFile("read", "") + setRule, formatFile("read, write", approvalTerms) + setRule},
+		"moved rule": {
+			formatFile("write", "") + fmt.Sprintf(rule, "write"),
+			formatFile("write", approvalTerms) + "deny_rules: [{name: r, resource: b, actions: write}]",
+		},
 		"narrower rule": {
 			formatFile("write", "") + fmt.Sprintf(rule, "list, write"), formatFile("write", approvalTerms) + fmt.Sprintf(rule, "list"),
 		},

@@ -2,6 +2,7 @@ package cli_test
 
 import (
 	"fmt"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -156,4 +157,61 @@ func TestOnlyAMovedEndDeletesADenyRule(t *testing.T) {
 	f.runCommands("deny-rule put r read a --ttl 1h")
 	f.applyFile(content, "--prune", "No changes")
 	f.expectDenied("u0 read a")
+}
+
+func TestRevokeByHandOutlastsEveryLaterRun(t *testing.T) {
+	start := time.Now().Add(-time.Hour).UTC().Format(time.RFC3339)
+	const grant = "{subject: u0, resource: a, actions: read"
+	for name, files := range map[string][2]string{
+		"grant to everyone": {`grants: [{group: "*", resource: a, actions: read}]`, `grants: [{group: "*", resource: a, actions: read}]`},
+		"two reasons": {
+			"grants: [" + grant + ", reason: a}, " + grant + ", reason: b}]", "grants: [" + grant + ", reason: a}, " + grant + ", reason: b}]",
+		},
+		"other ttl beside not_before": {
+			"grants: [" + grant + ", not_before: " + start + ", ttl: 30d}]", "grants: [" + grant + ", not_before: " + start + ", ttl: 14d}]",
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newApplyFixture(t)
+			f.applyFile(fileHeader+files[0], "")
+			for _, id := range regexp.MustCompile(`g_\w+`).FindAllString(f.expectCommand(0, "", "list --resource a --json"), -1) {
+				f.runCommands("revoke " + id)
+			}
+			for range 3 {
+				f.expectCommand(2, fileHeader+files[1], "apply -", "revoked by hand")
+				f.expectDenied("u0 read a")
+				testutil.RequireNoError(t, f.server.AdvanceTime(48*time.Hour))
+			}
+			f.expectCommand(0, fileHeader+files[1], "apply - --restore-revoked")
+			f.runCommands("check u0 read a")
+		})
+	}
+}
+
+func TestSmallRoleOfANewHireIsNotWidenedToTheLeavers(t *testing.T) {
+	f := newApplyFixture(t)
+	const content = fileHeader + "roles: [{role: auditor, subject: u0, scopes: prod}]"
+	f.reuseSubject("u0")
+	f.runCommands("role add u0 auditor --scope sandbox")
+	f.expectCommand(2, content, "apply -", "--accept-reused-names")
+	if roles := f.expectCommand(0, "", "role list", "sandbox"); strings.Contains(roles, "prod") {
+		t.Errorf("the new user has the leaver's scope:\n%s", roles)
+	}
+	f.expectCommand(0, content, "apply - --accept-reused-names")
+	f.expectCommand(0, "", "role list", "prod")
+}
+
+// After a time in the future, a restore lowers the floor, and the item's end is ahead again.
+func TestRevokeByHandIsRememberedAfterTheEndOfItsItem(t *testing.T) {
+	f := newApplyFixture(t)
+	content := fileHeader + "grants: [{subject: u0, resource: a, actions: read, expires_at: " +
+		time.Now().Add(time.Hour).UTC().Format(time.RFC3339) + "}]"
+	f.applyFile(content, "")
+	f.runCommands("revoke-subject u0")
+	f.expectCommand(2, content, "apply -", "revoked by hand")
+	testutil.RequireNoError(t, f.server.AdvanceTime(6*time.Hour))
+	f.applyFile(content, "", "its end has passed")
+	page, err := f.connectAs("").ListOwnedItems(t.Context(), &pb.ListOwnedItemsRequest{})
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, "the marker exists", strings.Contains(page.String(), "marker x revoked "), true)
 }

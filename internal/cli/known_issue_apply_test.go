@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"testing"
-	"time"
 
 	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/ops/manifest"
@@ -15,26 +14,6 @@ import (
 func (f *applyFixture) expectKnownIssue(description string, hasIssue bool) {
 	f.Helper()
 	testutil.ExpectFailure(f.T, description, func() error { return map[bool]error{true: errors.New(description)}[hasIssue] })
-}
-
-func TestKnownIssueSetWithTheNameOfADeniedActionBlocksAFile(t *testing.T) {
-	f := newApplyFixture(t)
-	const content = fileHeader + "grants: [{subject: u0, actions: read, resource: a, ttl: 9d}]\n" +
-		"deny_rules: [{name: r, actions: read, resource: a}]"
-	f.applyFile(content, "")
-	f.applyFile("owner: other\naction_sets: [{name: read, actions: list}]", "")
-	testutil.RequireNoError(t, f.server.AdvanceTime(13*time.Hour))
-	_, err := f.planFile(content).Apply(t.Context(), f.server)
-	t.Log("the renewal of the rule: ", err)
-	testutil.RequireNoError(t, f.server.AdvanceTime(13*time.Hour))
-	f.expectKnownIssue("the deny rule has expired before the grant", f.listAllowedQueries() != 0)
-}
-
-func TestKnownIssueMovedDenyRulePrecedesTheStricterTermsOfAnEntitlement(t *testing.T) {
-	f := newApplyFixture(t)
-	const format = setEntitlementFormat + "deny_rules: [{name: r, resource: %s, actions: write}]"
-	previous, next := fmt.Sprintf(format, "write", "", "a"), fmt.Sprintf(format, "write", approvalTerms, "b")
-	f.expectKnownIssue("u0 can write without an approval", f.isAllowedAfterInterruption(previous, next, 1, "write"))
 }
 
 func TestKnownIssueKilledApplyHidesALaterRevokeByHand(t *testing.T) {
@@ -68,4 +47,14 @@ func TestKnownIssueDelayedBatchFollowsTheTakeoverOfItsLock(t *testing.T) {
 	_, err = plan.Apply(t.Context(), f.connectAs(""))
 	testutil.RequireEqual(t, "report of the lost lock", lock.VerifyHeld(t.Context()) != nil, true)
 	f.expectKnownIssue("the cluster accepts the batch of the former holder", err == nil)
+}
+
+// A replay repeats the lost revokes, but neither the lost grants nor the markers of apply.
+func TestKnownIssueApplyForgetsARevokeThatARestoreHasLost(t *testing.T) {
+	f := newApplyFixture(t)
+	const format = fileHeader + "grants: [{subject: u0, resource: a, actions: [%s]}]"
+	f.applyFile(fmt.Sprintf(format, "read"), "")
+	// The lost history added an action to the grant, and an admin then revoked the new grant. The replay revokes the old one.
+	f.runCommands("revoke-subject u0")
+	f.expectKnownIssue("the next run creates the revoked grant", len(f.planFile(fmt.Sprintf(format, "read, write")).Changes) > 0)
 }

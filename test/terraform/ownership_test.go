@@ -104,8 +104,9 @@ func checkDenyRules(w *workspace) {
 	const format = `resource "grantd_deny_rule" "r" {; count = %d; name = %q; resource = "r${count.index}"; actions = ["a"]; ttl = "1d";};`
 	w.writeResources(format, 2, "first")
 	w.runTofu(exitError, "apply -auto-approve", "already exists")
-	w.writeResources(format, 1, "first")
+	w.writeResources(format, 0, "first")
 	w.runTofu(0, "destroy -auto-approve")
+	w.writeResources(format, 1, "first")
 	w.applyConfiguration()
 	w.writeResources(format, 1, "second")
 	w.applyConfiguration("0 added, 1 changed, 0 destroyed")

@@ -4,7 +4,9 @@ package terraform
 
 import (
 	"errors"
+	"strings"
 	"testing"
+	"time"
 
 	"polaris.example/grantd/internal/base/testutil"
 )
@@ -66,13 +68,74 @@ func TestChangedKeyGivesNothingToTheNextUserOfASubject(t *testing.T) {
 	w.applyConfiguration("1 added")
 }
 
-func TestKnownIssueRecreatedGroupGivesItsRightsToTheNextUserOfASubject(t *testing.T) {
+func TestRecreatedGroupGivesNothingToTheNextUserOfASubject(t *testing.T) {
 	w := newServerWorkspace(t)
 	w.writeResources(`resource "grantd_group" "g" {; name = "g"; admins = { subjects = ["alice", "lead"] };};`)
 	w.applyAndReuseAlice()
 	w.runCommand("group delete g")
+	w.runTofu(0, "apply -refresh-only -auto-approve")
+	w.applyConfiguration()
+	testutil.RequireEqual(t, "alice is an administrator", w.listsAlice("group list"), false)
+	testutil.RequireEqual(t, "lead is an administrator", strings.Contains(w.runCommand("group list --json"), "lead"), true)
+}
+
+func TestKnownIssueTaintedGroupGivesItsRightsToTheNextUserOfASubject(t *testing.T) {
+	w := newServerWorkspace(t)
+	w.writeResources(`resource "grantd_group" "g" {; name = "g"; admins = { subjects = ["alice", "lead"] };};`)
+	w.applyAndReuseAlice()
+	w.runTofu(0, "taint grantd_group.g")
 	w.runTofu(0, "apply -auto-approve")
 	testutil.ExpectFailure(t, "is an administrator", func() error {
 		return map[bool]error{true: errors.New("the new user is an administrator")}[w.listsAlice("group list")]
 	})
+}
+
+func TestOmittedUpdateEndsTheFormerEntitlement(t *testing.T) {
+	w := newServerWorkspace(t)
+	const format = `resource "grantd_entitlement" "e" {; name = "e"; resource = %q; actions = ["read"]; requesters = { subjects = [%s] };};`
+	w.writeResources(format, "a", `"alice", "former"`)
+	w.applyAndReuseAlice()
+	w.writeResources(format, "b", `"alice"`)
+	w.applyConfiguration("is not in force")
+	testutil.RequireEqual(t, "the removed requester is listed", strings.Contains(w.runCommand("entitlement list --json"), "former"), false)
+
+	// An entitlement with that name and other terms is a difference too.
+	w.runCommand("entitlement create e read c --requester former --approvals 0")
+	w.applyConfiguration("1 changed")
+	testutil.RequireEqual(t, "the other requester is listed", strings.Contains(w.runCommand("entitlement list --json"), "former"), false)
+}
+
+func TestShortMembershipOfANewHireIsNotRenewedAsTheLeavers(t *testing.T) {
+	w := newServerWorkspace(t)
+	w.runCommand("group create g")
+	w.writeResources(`resource "grantd_membership" "m" {; group = "g"; subject = "alice"; ttl = "30d";};`)
+	w.applyAndReuseAlice()
+	w.runCommand("group add-member g alice --ttl 1h")
+	w.applyConfiguration("is not in force")
+	testutil.RequireNoError(t, w.server.AdvanceTime(2*time.Hour))
+	testutil.RequireEqual(t, "alice is a member after her hour", w.listsAlice("group members g"), false)
+
+	// An import is a decision for the present user.
+	w.runCommand("group add-member g alice --ttl 1h")
+	w.runTofu(0, "state rm grantd_membership.m")
+	w.runTofu(0, "import grantd_membership.m group=g&subject=alice")
+	w.applyConfiguration("1 changed")
+	testutil.RequireNoError(t, w.server.AdvanceTime(2*time.Hour))
+	testutil.RequireEqual(t, "alice is a member after the import", w.listsAlice("group members g"), true)
+}
+
+func TestPlanFailsBeforeItLiftsADenyRuleThatMovesToAnotherResource(t *testing.T) {
+	w := newServerWorkspace(t)
+	const format = `locals {; names = [%s];};resource "grantd_deny_rule" %q {; count = length(local.names); ` +
+		`name = local.names[count.index]; resource = local.names[count.index]; actions = ["read"]; ttl = "1d";};`
+	w.writeResources(format, `"first", "second", "third"`, "r")
+	w.applyConfiguration()
+	for address, names := range map[string]string{"r": `"second", "third"`, "renamed": `"first", "second", "third"`} {
+		w.writeResources(format, names, address)
+		w.runTofu(exitError, "apply -auto-approve", "already exists")
+		testutil.RequireEqual(t, "the last rule exists", strings.Contains(w.runCommand("deny-rule list"), "third"), true)
+	}
+	w.writeResources(format, `"first", "second", "third"`, "r")
+	w.applyConfiguration()
+	w.runTofu(0, "apply -auto-approve -replace=grantd_deny_rule.r[0]", "1 added")
 }

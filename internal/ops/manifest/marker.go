@@ -14,7 +14,7 @@ import (
 const (
 	// endedMarker has the ID of a revoked record that does not keep its item from being created again.
 	endedMarker = "ended"
-	// revokedMarker identifies an item that was revoked by hand. It outlasts the revoked record.
+	// revokedMarker has the digests of an item that was revoked by hand, and of its reason. It outlasts the revoked record.
 	revokedMarker = "revoked"
 	// reuseMarker has a subject, and as its value the index of the reuse that an admin has accepted.
 	reuseMarker = "reuse"

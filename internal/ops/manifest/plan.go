@@ -86,7 +86,7 @@ type planner struct {
 	withheldRecordIDs  map[string]bool
 	entitlementUpdates []entitlementUpdate
 	// revokedMarkers caches hasRevokedMarker.
-	revokedMarkers map[[2]string]bool
+	revokedMarkers map[revokedMarkerFilter]bool
 	// deniedSets caches isNamedByDenyRule.
 	deniedSets map[string]bool
 	// needsEntitlementsFirst is true if an update of an entitlement must precede the new members of its groups.
@@ -182,6 +182,7 @@ func (p *planner) countReportedItems() int { return len(p.Changes) + len(p.Warni
 func (p *planner) omitItem(item Item) bool {
 	switch {
 	case p.state.isExpired(item):
+		revocationFinder{p}.isRevokedByHand(item) // Its marker must stay, because a restore can lower the time.
 		p.addWarning(item, "its end has passed")
 	case item.Kind.hasOwnerField() && p.state.isSuspended(item.GetText("subject")):
 		revocationFinder{p}.isRevokedByHand(item) // Its marker keeps the item omitted after a reinstatement.

@@ -125,6 +125,8 @@ func (p *planner) planMembership(item Item, records []Record) {
 	}
 	switch {
 	case len(differences) == 0:
+	// Without an owner, records can be what an admin has given to another user of the subject.
+	case p.Owner == "" && p.withholdFromSubject(item, item.GetKey(), request.Subject):
 	case isRenewable:
 		p.addRenewal(item, &pb.RenewRequest{MembershipId: record.ID}, differences)
 	default:

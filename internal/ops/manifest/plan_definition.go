@@ -89,6 +89,30 @@ func (p *planner) planDenyRule(change *Change, declared, present *pb.PutDenyRule
 	}
 }
 
+// listDeniedActions returns the actions of the stored deny rule with the key of item, if there is one.
+func (s *State) listDeniedActions(item Item) []string {
+	if records := s.recordsByKey[item.GetKey()]; item.Kind == DenyRule && len(records) > 0 {
+		return records[0].Spec.(*pb.PutDenyRuleRequest).Actions
+	}
+	return nil
+}
+
+// keepActionsOfRemovedSets lets a stored rule be renewed after somebody else has emptied or deleted one of its sets. It changes rule.Spec.
+func (p *planner) keepActionsOfRemovedSets(rule Item) {
+	spec, deniedActions := rule.Spec.(*pb.PutDenyRuleRequest), p.state.listDeniedActions(rule)
+	spec.ActionSets = slices.DeleteFunc(spec.ActionSets, func(name string) bool {
+		key := newNamedKey(ActionSet, name)
+		isRemoved := p.state.emptiedKeys[key] || p.state.deletedKeys[key]
+		if p.Owner == "" || len(deniedActions) == 0 || len(p.itemsByKey[key]) > 0 || !isRemoved {
+			return false
+		}
+		spec.Actions = append(spec.Actions, omitValues(deniedActions, spec.Actions)...)
+		p.Withheld = append(p.Withheld, formatOmission(rule, "a change of the actions of "+rule.GetKey(),
+			key+" was removed; name another set, or list the actions"))
+		return p.state.deletedKeys[key]
+	})
+}
+
 func (s *State) listPresentActions(sets []string) (actions []string) {
 	for _, name := range sets {
 		for _, record := range s.recordsByKey[newNamedKey(ActionSet, name)] {

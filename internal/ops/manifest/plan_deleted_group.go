@@ -39,10 +39,15 @@ func (p deletedGroupFilter) withholdDisabledCondition(item Item, present *pb.Con
 // omitDeletedExceptions removes the deleted groups from the exceptions of rule, so that the rule can be renewed. It changes rule.Spec.
 func (p deletedGroupFilter) omitDeletedExceptions(rule Item) {
 	spec := rule.Spec.(*pb.PutDenyRuleRequest)
-	spec.ExceptGroups = slices.DeleteFunc(spec.ExceptGroups, func(name string) bool {
+	spec.ExceptGroups = p.omitDeletedGroups(rule, "an exception", spec.ExceptGroups)
+}
+
+// omitDeletedGroups removes the deleted groups from groups, and reports each as a part of item.
+func (p deletedGroupFilter) omitDeletedGroups(item Item, part string, groups []string) []string {
+	return slices.DeleteFunc(groups, func(name string) bool {
 		isDeleted := p.isDeletedGroup(name)
 		if isDeleted {
-			p.Withheld = append(p.Withheld, formatOmission(rule, "an exception of "+rule.GetKey(), formatDeletedGroupCause(name)))
+			p.Withheld = append(p.Withheld, formatOmission(item, part+" of "+item.GetKey(), formatDeletedGroupCause(name)))
 		}
 		return isDeleted
 	})

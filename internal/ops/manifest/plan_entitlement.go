@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/state/entity"
 )
 
@@ -52,12 +53,13 @@ func (p *planner) replaceEntitlement(change *Change, declared, present *pb.Entit
 // revokeOutdatedEntitlement takes an omitted entitlement. If the present one has other terms, it must end,
 // because the rest of the plan may give it new requesters or actions.
 func (p *planner) revokeOutdatedEntitlement(item Item, records []Record) {
-	if p.Owner == "" || len(records) == 0 {
+	if len(records) == 0 {
 		return
 	}
 	differences := p.compareNamedItem(item, records[0])
 	if slices.ContainsFunc(differences, func(difference Difference) bool { return difference.Field != "description" }) {
 		p.planDeletions(records)
+		p.Changes[len(p.Changes)-1].Differences = differences
 	}
 }
 
@@ -74,7 +76,8 @@ func (p entitlementUpdater) replaceUpdatedEntitlement(update entitlementUpdate) 
 }
 
 // findWideningDefinitions reports whether an action set of entitlement gains an action, or a deny rule is relaxed.
-// lacksSafeOrder is true if such a set also widens a deny rule, or would be empty during the update of entitlement.
+// lacksSafeOrder is true if such a set also widens a deny rule or would be empty during the update of entitlement,
+// or if a deny rule that restricts entitlement is both relaxed and widened.
 func (p entitlementUpdater) findWideningDefinitions(entitlement *pb.Entitlement) (exists, lacksSafeOrder bool) {
 	for _, planned := range p.listWrites(phaseRedefine, phaseRedeny) {
 		set := planned.write.GetPutActionSet()
@@ -82,9 +85,22 @@ func (p entitlementUpdater) findWideningDefinitions(entitlement *pb.Entitlement)
 			addedActions := omitValues(set.Actions, p.state.listPresentActions([]string{set.Name}))
 			exists, lacksSafeOrder = true, lacksSafeOrder || planned.direction == mixed || len(addedActions) == len(set.Actions)
 		}
-		exists = exists || planned.write.GetPutDenyRule() != nil && planned.direction == widening
+		if planned.write.GetPutDenyRule() != nil {
+			exists = exists || planned.direction == widening
+			lacksSafeOrder = lacksSafeOrder || planned.direction == mixed && p.isRestrictedByRule(entitlement, planned.change.Key)
+		}
 	}
 	return exists, lacksSafeOrder
+}
+
+// isRestrictedByRule reports whether the stored deny rule with key covers any resource of entitlement.
+func (p entitlementUpdater) isRestrictedByRule(entitlement *pb.Entitlement, key string) bool {
+	parts := append([]*pb.ResourceAccess{{Resource: entitlement.Resource}}, entitlement.AdditionalResources...)
+	return slices.ContainsFunc(p.state.recordsByKey[key], func(rule Record) bool {
+		return slices.ContainsFunc(parts, func(part *pb.ResourceAccess) bool {
+			return model.NewPattern(rule.GetText("resource")).Intersects(model.NewPattern(part.Resource))
+		})
+	})
 }
 
 // planEntitlementUpdates must follow the planning of all items. It removes requesters before any write that could add to their access.
@@ -108,6 +124,9 @@ func (p entitlementUpdater) planEntitlementUpdates() {
 		declared.EntitlementId, declared.Revision = present.EntitlementId, present.Revision
 		if losesRequesters && canReachRequesters {
 			narrowed := copyDeclaredFields(present)
+			if approvers := narrowed.Approvers; approvers != nil {
+				approvers.StoredGroups = slices.DeleteFunc(approvers.StoredGroups, deletedGroupFilter(p).isDeletedGroup)
+			}
 			if narrowed.Requesters = kept; ValidateItem(Item{Kind: Entitlement, Spec: narrowed}) != nil {
 				p.replaceUpdatedEntitlement(update) // No requester stays.
 				continue

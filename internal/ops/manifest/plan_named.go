@@ -34,6 +34,7 @@ func (p *planner) planNamedItem(item Item, records []Record) {
 	if item.Kind == DenyRule {
 		item.Spec = proto.Clone(item.Spec)
 		filter.omitDeletedExceptions(item)
+		p.keepActionsOfRemovedSets(item)
 		p.markDeclaredEnd(item)
 	}
 	if present == nil {
@@ -41,6 +42,10 @@ func (p *planner) planNamedItem(item Item, records []Record) {
 	} else {
 		differences := p.compareNamedItem(item, records[0])
 		if entitlement, _ := present.(*pb.Entitlement); len(differences) == 0 && p.findRecreatedGroup(entitlement) == "" {
+			return
+		}
+		// An admin may have given that role to another user of the subject, with other scopes.
+		if item.Kind == Role && p.withholdFromSubject(item, item.GetKey(), item.GetText("subject")) {
 			return
 		}
 		change = p.addChange(Update, item, differences)

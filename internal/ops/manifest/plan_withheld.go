@@ -11,6 +11,7 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/state/entity"
 )
 
 // This file keeps a scheduled run from returning what an admin or SCIM has taken from a subject.
@@ -112,17 +113,21 @@ func (p revocationFinder) inheritsRevocations(item Item) bool {
 	return p.TakeOwnership && !slices.ContainsFunc(records, func(record Record) bool { return record.hasSameContent(item) })
 }
 
-// hasRevokedMarker reports whether any owner has a revoked marker with name and value.
-func (p revocationFinder) hasRevokedMarker(name, value string) bool {
+// revokedMarkerFilter selects the revoked markers of the items with one digest. An empty owner or reasonDigest matches every one.
+type revokedMarkerFilter struct{ owner, itemDigest, reasonDigest string }
+
+// hasRevokedMarker takes a filter in which either owner or reasonDigest is empty.
+func (p revocationFinder) hasRevokedMarker(filter revokedMarkerFilter) bool {
 	if p.revokedMarkers == nil {
-		p.revokedMarkers = map[[2]string]bool{}
-		for key, marked := range p.state.ownersByKey {
-			if parts := strings.Fields(key); strings.HasPrefix(key, markerKeyPrefix) && len(parts) == 4 && parts[2] == revokedMarker {
-				p.revokedMarkers[[2]string{parts[3], marked}] = true
+		p.revokedMarkers = map[revokedMarkerFilter]bool{}
+		for key := range p.state.ownersByKey {
+			if parts := strings.Fields(key); strings.HasPrefix(key, markerKeyPrefix) && len(parts) == 5 && parts[2] == revokedMarker {
+				p.revokedMarkers[revokedMarkerFilter{owner: parts[1], itemDigest: parts[3]}] = true
+				p.revokedMarkers[revokedMarkerFilter{itemDigest: parts[3], reasonDigest: parts[4]}] = true
 			}
 		}
 	}
-	return p.revokedMarkers[[2]string{name, value}]
+	return p.revokedMarkers[filter]
 }
 
 // isRevokedByHand reports whether anything but a plan has revoked the last record of item, and item has not changed since.
@@ -132,28 +137,32 @@ func (p revocationFinder) isRevokedByHand(item Item) bool {
 		return false
 	}
 	content, values := getGrantContent(item), flattenSpec(item.Spec)
-	name := hashValues(content, values["not_before"], values["expires_at"])
-	key := newMarkerKey(p.Owner, revokedMarker, name)
 	// A ttl is omitted, because a new default_ttl is no decision about this item.
-	value := hashValues(values["reason"])
+	itemDigest, reasonDigest := hashValues(content, values["not_before"], values["expires_at"]), hashValues(values["reason"])
+	key := newMarkerKey(p.Owner, revokedMarker, itemDigest+" "+reasonDigest)
 	record, isRevoked := p.findRevokedRecord(item, content)
-	isRevoked = isRevoked || p.inheritsRevocations(item) && p.hasRevokedMarker(name, value)
-	if marked := p.state.ownersByKey[key]; marked != value && (marked != "" || !isRevoked) {
+	isRevoked = isRevoked ||
+		p.inheritsRevocations(item) && p.hasRevokedMarker(revokedMarkerFilter{itemDigest: itemDigest, reasonDigest: reasonDigest})
+	// A marker with only another reason shows that the item has changed.
+	if p.state.ownersByKey[key] == "" && (!isRevoked || p.hasRevokedMarker(revokedMarkerFilter{owner: p.Owner, itemDigest: itemDigest})) {
 		return false
 	}
-	p.markers[key], p.withheldRecordIDs[record.ID] = value, true
+	p.markers[key], p.withheldRecordIDs[record.ID] = revokedMarker, true
 	return true
 }
 
 // findRevokedRecord returns the last ended record of item, if that was revoked, and neither by a plan nor with its group.
 func (p revocationFinder) findRevokedRecord(item Item, content string) (_ Record, exists bool) {
-	declared := p.state.resolveValidity(item)
+	declared, _ := item.Spec.(entity.ValidityRequest) // Only an item with a validity has ended records.
 	records := slices.Clone(p.state.endedRecordsByKey[item.GetKey()])
 	if p.inheritsRevocations(item) {
 		records = append(records, p.state.foreignEndedRecordsByKey[item.GetKey()]...)
 	}
 	records = slices.DeleteFunc(records, func(record Record) bool {
-		return getGrantContent(record.Item) != content || declared.ttl == 0 && !record.getEnd().Equal(declared.end)
+		// The cluster can have raised a start in the past.
+		startsEarlier := record.Spec.(entity.ValidityRequest).GetNotBefore().AsTime().Before(declared.GetNotBefore().AsTime())
+		return getGrantContent(record.Item) != content || declared.GetTtl() != nil && startsEarlier ||
+			declared.GetExpiresAt() != nil && !record.getEnd().Equal(declared.GetExpiresAt().AsTime())
 	})
 	if len(records) == 0 {
 		return Record{}, false
@@ -187,13 +196,18 @@ func (p *planner) resolvePrincipals(item Item, present proto.Message) (_ Item, i
 				_, isPresent := slices.BinarySearch(presentSubjects, subject)
 				return !isPresent && p.withholdFromSubject(item, fmt.Sprintf("the subject %s of %s", quoteIfNeeded(subject), item.GetKey()), subject)
 			})
+			principals.StoredGroups = deletedGroupFilter{p}.omitDeletedGroups(item, "a group", principals.StoredGroups)
 		}
 	}
 	if group, _ := resolved.Spec.(*pb.Group); p.state.provisionedKeys[item.GetKey()] && present != nil {
 		group.Admins = cmp.Or(group.Admins, &pb.Principals{})
 		group.Admins.Subjects = append(group.Admins.Subjects, p.state.listProvisioners(present.(*pb.Group))...)
 	}
-	if item.Kind == Entitlement && p.countReportedItems() > reportedCount && ValidateItem(resolved) != nil && ValidateItem(item) == nil {
+	switch {
+	case item.Kind != Entitlement || p.countReportedItems() == reportedCount:
+	case ValidateItem(item) != nil:
+		return item, true // An omission must not make it valid, for example by removing approvers who would never be asked.
+	case ValidateItem(resolved) != nil:
 		p.Withheld = append(p.Withheld, formatOmission(item, item.GetKey(), "it lacks requesters or approvers without those subjects"))
 		return resolved, false
 	}

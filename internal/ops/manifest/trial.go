@@ -2,12 +2,14 @@ package manifest
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/base/operationid"
+	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/writekind"
 	machine "polaris.example/grantd/internal/state"
 )
@@ -16,7 +18,7 @@ import (
 func listNamedGroups(item Item) []string {
 	switch spec := item.Spec.(type) {
 	case *pb.AddMemberRequest, *pb.GrantRequest:
-		return omitValues([]string{item.GetText("group"), item.GetText("member_group")}, []string{""})
+		return omitValues([]string{item.GetText("group"), item.GetText("member_group")}, []string{"", model.EveryoneGroup})
 	case *pb.Entitlement:
 		return listStoredGroups(spec)
 	case *pb.Condition:
@@ -45,12 +47,12 @@ func listReferencedKeys(item Item) (keys []string) {
 }
 
 // listSimilarKeys returns the groups and action sets for which the state machine could take a subject or an action of item.
-func listSimilarKeys(item Item) (keys []string) {
+func (p *planner) listSimilarKeys(item Item) (keys []string) {
 	for _, subject := range item.ListSubjects() {
 		keys = append(keys, newNamedKey(Group, subject))
 	}
 	if scope, hasActions := item.Spec.(interface{ GetActions() []string }); hasActions {
-		for _, action := range scope.GetActions() {
+		for _, action := range omitValues(scope.GetActions(), p.state.listDeniedActions(item)) {
 			keys = append(keys, newNamedKey(ActionSet, action))
 		}
 	}
@@ -64,8 +66,13 @@ func (p *planner) listStubs(tried []Item) (stubs []Item) {
 		isListed[item.GetKey()] = true
 	}
 	for _, item := range tried {
-		for _, key := range append(listReferencedKeys(item), listSimilarKeys(item)...) {
+		for _, key := range append(listReferencedKeys(item), p.listSimilarKeys(item)...) {
 			records := p.state.recordsByKey[key]
+			if deniedActions := p.state.listDeniedActions(item); p.state.emptiedKeys[key] && len(deniedActions) > 0 {
+				// A declaration needs an action. The rule has this one already.
+				stub := &pb.ActionSet{Name: strings.TrimPrefix(key, ActionSet.Name+" "), Actions: deniedActions[:1]}
+				records = []Record{{Item: Item{Kind: ActionSet, Spec: stub}}}
+			}
 			if isListed[key] || len(records) == 0 || p.isPruned(key) {
 				continue
 			}

@@ -54,6 +54,12 @@ var ruleExamples = []struct {
 	observe               func(f *statetest.Fixture) string
 	withoutRule, withRule string
 }{
+	{migration.StoredDeniedActionsAreAccepted, func(f *statetest.Fixture) string {
+		const rule = `put_deny_rule {name: "freeze" resource: "db" actions: "deploy" ttl {seconds: 3600}}`
+		f.RunWrite("admin", rule)
+		f.RunWrite("admin", `put_action_set {name: "deploy" actions: "read"}`)
+		return getReason(f, statetest.NewCaller("admin"), f.ParseWrite(rule))
+	}, apierror.FailedPrecondition, statetest.Succeeded},
 	{migration.RecoveryMatchesSubject, func(f *statetest.Fixture) string {
 		f.RestoreState(0)
 		sameSerial := statetest.NewCaller("admin")

@@ -26,6 +26,16 @@ func newExistsError(item manifest.Item, record manifest.Record) error {
 	return fmt.Errorf("%s %w; import it with the ID %q", item.GetKey(), errExists, id)
 }
 
+// checkRuleIsFree fails if the name of a new or renamed deny rule is in use. Terraform would destroy the
+// resource that has the name now, although the creation under the other one fails, and so lift the rule.
+func (c comparison) checkRuleIsFree() error {
+	if c.item.Kind != manifest.DenyRule || c.otherRecord == nil || c.prior.GetKey() == c.item.GetKey() || c.state.HasEnded(c.item) {
+		return nil
+	}
+	return fmt.Errorf("%w, or add a moved block if another resource has it. With for_each instead of count, no rule moves",
+		newExistsError(c.item, *c.otherRecord))
+}
+
 // mutexesByKey has a *sync.Mutex for each item key.
 var mutexesByKey sync.Map
 
@@ -73,7 +83,7 @@ func (r *itemResource) compareItem(ctx context.Context, declaration, prior tftyp
 	// Adding a subject to the configuration is a decision for its present user.
 	accepted, priorSubjects := c.state.GetReuseIndexes(), append(c.prior.ListSubjects(), memory.DeclaredSubjects...)
 	maps.DeleteFunc(accepted, func(subject string, index uint64) bool {
-		return memory.AcceptedReuses[subject] != index && slices.Contains(priorSubjects, subject)
+		return !memory.IsImported && memory.AcceptedReuses[subject] != index && slices.Contains(priorSubjects, subject)
 	})
 	c.plan, err = manifest.NewPlan(c.state, []manifest.Item{c.item}, manifest.Options{AcceptedReuses: accepted, GrantLabel: memory.GrantLabel})
 	return c, err

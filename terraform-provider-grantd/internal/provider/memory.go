@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"slices"
 
 	"github.com/hashicorp/terraform-plugin-framework/diag"
 	"github.com/hashicorp/terraform-plugin-go/tftypes"
@@ -17,8 +18,10 @@ const memoryKey = "grantd"
 type resourceMemory struct {
 	// GrantLabel is the owner of every grant that the resource issues. It finds one whose ID an interruption or a restore has lost.
 	GrantLabel string `json:"grant_label"`
-	// MembershipID is the only record that a membership stands for after its end.
-	MembershipID   string            `json:"membership_id,omitempty"`
+	// MembershipIDs has the only records that a membership stands for after its end. A restore can bring back any of them.
+	MembershipIDs []string `json:"membership_ids,omitempty"`
+	// IsImported is true until the first Read. An import is a decision for the present user of each subject.
+	IsImported     bool              `json:"is_imported,omitempty"`
 	AcceptedReuses map[string]uint64 `json:"accepted_reuses,omitempty"`
 	// DeclaredSubjects has the subjects of the last applied declaration. The state loses a withheld one when its attribute drifts.
 	DeclaredSubjects []string `json:"declared_subjects,omitempty"`
@@ -51,7 +54,9 @@ func (m *resourceMemory) recordResult(item manifest.Item, result manifest.Result
 	case manifest.Grant:
 		return cmp.Or(result.RecordID, previousID)
 	case manifest.Membership:
-		m.MembershipID = cmp.Or(result.RecordID, m.MembershipID)
+		if result.RecordID != "" && !slices.Contains(m.MembershipIDs, result.RecordID) {
+			m.MembershipIDs = append(m.MembershipIDs, result.RecordID)
+		}
 	}
 	return formatID(item)
 }
@@ -63,5 +68,5 @@ func (m *resourceMemory) ownsRecord(state *manifest.State, prior manifest.Item, 
 			record.GetOwner() == m.GrantLabel && m.GrantLabel != ""
 	}
 	// After the end of a membership or a deny rule, another resource or an operator can use its key.
-	return !state.HasEnded(prior) || record.ID != "" && record.ID == m.MembershipID
+	return !state.HasEnded(prior) || slices.Contains(m.MembershipIDs, record.ID)
 }

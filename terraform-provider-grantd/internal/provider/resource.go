@@ -25,6 +25,8 @@ import (
 // A creation waits this long for the end of an equal grant, which the same run may destroy under another address.
 const equalGrantAttemptCount, equalGrantRetryDelay = 10, 300 * time.Millisecond
 
+const deletedDescription = "(deleted outside Terraform)"
+
 var errNotConfigured = errors.New("the provider's settings are not known yet; first apply the resources that they depend on")
 
 // itemResource manages one item. Terraform's state says which items it owns, so it sets no owner in the cluster, except a grant's label.
@@ -134,10 +136,18 @@ func (r *itemResource) Read(ctx context.Context, request resource.ReadRequest, r
 	r.reportOmissions(&response.Diagnostics, c.plan)
 	record, exists := c.state.FindRecord(c.item)
 	if !exists {
-		if len(c.plan.Changes) > 0 { // An item that has reached its expires_at, or is withheld from its subject, needs no change.
+		switch {
+		case len(c.plan.Changes) == 0: // The item has reached its expires_at, or is withheld from its subject.
+		case len(c.plan.AcceptedReuses) < len(c.state.GetReuseIndexes()):
+			// Create has no memory, and would accept the reuse. A changed description makes Update create the group or entitlement instead.
+			response.Diagnostics.Append(response.State.SetAttribute(ctx, path.Root("description"), deletedDescription)...)
+		default:
 			response.State.RemoveResource(ctx)
 		}
 		return
+	}
+	if memory.IsImported {
+		memory.IsImported, memory.AcceptedReuses = false, c.plan.AcceptedReuses
 	}
 	if memory.DeclaredSubjects == nil { // The resource was imported, or created by version 0.5.0.
 		memory.DeclaredSubjects = c.item.ListSubjects()
@@ -146,7 +156,8 @@ func (r *itemResource) Read(ctx context.Context, request resource.ReadRequest, r
 	response.Diagnostics.Append(memory.saveMemory(ctx, response.Private)...)
 	attributes, message := copyAttributes(request.State.Raw), record.Spec.ProtoReflect()
 	for _, change := range c.plan.Changes {
-		if change.Action == manifest.Delete { // The record has been extended beyond an expires_at that has passed.
+		// The record has been extended beyond an expires_at that has passed. An outdated entitlement has its own differences.
+		if change.Action == manifest.Delete && r.kind != manifest.Entitlement {
 			change.Differences = []manifest.Difference{{Field: "expires_at"}}
 		}
 		for _, difference := range change.Differences {
@@ -175,10 +186,16 @@ func (r *itemResource) ModifyPlan(ctx context.Context, request resource.ModifyPl
 	if request.Plan.Raw.IsNull() {
 		declaration = prior
 	}
-	if prior.IsNull() && (r.kind != manifest.ActionSet || r.client == nil) || !declaration.IsFullyKnown() || request.Plan.Raw.Equal(prior) {
+	// The second plan of a replacement has no prior state, but the memory of the first.
+	memory := loadMemory(ctx, request.Private, prior)
+	isNewRule := r.kind == manifest.DenyRule && memory.GrantLabel == ""
+	if prior.IsNull() && (r.kind != manifest.ActionSet && !isNewRule || r.client == nil) || !declaration.IsFullyKnown() || request.Plan.Raw.Equal(prior) {
 		return
 	}
-	c, err := r.compareItem(ctx, declaration, prior, loadMemory(ctx, request.Private, prior))
+	c, err := r.compareItem(ctx, declaration, prior, memory)
+	if err == nil {
+		err = c.checkRuleIsFree()
+	}
 	if request.Plan.Raw.IsNull() && c.state != nil {
 		c.plan, err = manifest.NewDeletionPlan(c.state, c.item)
 	}
@@ -240,6 +257,7 @@ func (r *itemResource) ImportState(ctx context.Context, request resource.ImportS
 		return
 	}
 	response.Diagnostics.Append(response.State.SetAttribute(ctx, path.Root(idAttribute), request.ID)...)
+	response.Diagnostics.Append((&resourceMemory{IsImported: true}).saveMemory(ctx, response.Private)...)
 	for name := range keyValues {
 		if value := keyValues.Get(name); value != "" {
 			response.Diagnostics.Append(response.State.SetAttribute(ctx, path.Root(name), value)...)

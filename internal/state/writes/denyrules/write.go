@@ -77,6 +77,15 @@ func (o putOperation) hasMissingName(e *execution.Context) bool {
 	return e.ActionSets.CheckNames(validation.ActionSetsField, o.ActionSets) != nil || slices.ContainsFunc(o.ExceptGroups, isMissingGroup)
 }
 
+// listNewActions returns the actions that the stored rule lacks.
+func (o putOperation) listNewActions(e *execution.Context) []string {
+	stored := e.Summary.FindDenyRule(o.Name)
+	if stored == nil || !e.HasRule(migration.StoredDeniedActionsAreAccepted) {
+		return o.Actions
+	}
+	return slices.DeleteFunc(slices.Clone(o.Actions), func(action string) bool { return entity.ContainsSorted(stored.Actions, action) })
+}
+
 func (o putOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
 	if refusal := e.Authorize(access.PutDenyRule, access.Cluster); refusal != nil {
 		return refusal
@@ -86,7 +95,7 @@ func (o putOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
 	}
 	period, refusal := entity.ResolveValidity(o, entity.Validity{NotBefore: e.Summary.Floor}, e.Summary.Floor)
 	refusal = cmp.Or(refusal, e.ActionSets.CheckNames(validation.ActionSetsField, o.ActionSets),
-		e.CheckActionsAreNoSets("actions", o.Actions))
+		e.CheckActionsAreNoSets("actions", o.listNewActions(e)))
 	for _, group := range o.ExceptGroups {
 		_, missing := e.Groups.FindLiveGroup(exceptGroupsField, group)
 		refusal = cmp.Or(refusal, missing)
