@@ -792,7 +792,7 @@ type PolicyServiceClient interface {
 	PutCondition(ctx context.Context, in *PutConditionRequest, opts ...grpc.CallOption) (*WriteResult, error)
 	// Makes the grants that name a condition allow nothing, until it is put again. Requires the admin role.
 	DeleteCondition(ctx context.Context, in *DeleteConditionRequest, opts ...grpc.CallOption) (*WriteResult, error)
-	// Returns one page of conditions, to any caller.
+	// Returns one page of the conditions that the caller's roles or grants concern.
 	ListConditions(ctx context.Context, in *ListConditionsRequest, opts ...grpc.CallOption) (*ListConditionsResponse, error)
 	// Records which configuration file manages named objects, as "grantd apply" does. Requires the admin role.
 	SetOwner(ctx context.Context, in *SetOwnerRequest, opts ...grpc.CallOption) (*WriteResult, error)
@@ -904,7 +904,7 @@ type PolicyServiceServer interface {
 	PutCondition(context.Context, *PutConditionRequest) (*WriteResult, error)
 	// Makes the grants that name a condition allow nothing, until it is put again. Requires the admin role.
 	DeleteCondition(context.Context, *DeleteConditionRequest) (*WriteResult, error)
-	// Returns one page of conditions, to any caller.
+	// Returns one page of the conditions that the caller's roles or grants concern.
 	ListConditions(context.Context, *ListConditionsRequest) (*ListConditionsResponse, error)
 	// Records which configuration file manages named objects, as "grantd apply" does. Requires the admin role.
 	SetOwner(context.Context, *SetOwnerRequest) (*WriteResult, error)

@@ -3,26 +3,34 @@ package state_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
+	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/base/testutil"
-	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/state/index"
 	"polaris.example/grantd/internal/state/statetest"
 )
 
-// The work of putting a deny rule grows in proportion to the number of existing rules.
-func TestKnownIssuePutOfADenyRuleExaminesEveryRule(t *testing.T) {
-	const ruleCount = 500
-	f := statetest.NewFixture(t)
-	stepCounts := make([]int, ruleCount)
-	for index := range stepCounts {
-		write := f.ParseWrite(`put_deny_rule {name: "rule-%03d" resource: "db/%03[1]d" actions: "read" ttl {seconds: 600}}`, index)
-		applied := f.ApplyEntry(f.NewEntry(statetest.NewCaller("admin"), write))
-		statetest.RequireReason(t, apierror.FromProto(applied.Results[0].Writes[0].Error), statetest.Succeeded)
-		stepCounts[index] = applied.StepCount
+// The work of a check grows with the subject's delegations whose conditions do not hold, although a group's grant allows it.
+func TestKnownIssueCheckExaminesEveryConditionalDelegation(t *testing.T) {
+	const delegationCount = 2000
+	f, _, _ := statetest.NewGroupFixture(t)
+	f.RunWrite("admin", `put_condition {name: "never" expression: "false"}`)
+	parent := f.IssueGrant("bob", time.Hour)
+	for range delegationCount {
+		f.RunWrite("bob", `delegate {parent_grant_id: %q subject: "alice" resource: "docs/a" actions: "read" condition: "never"}`, parent.GrantId)
 	}
+	var budget index.Budget
+	queries, decisions := []model.Query{{Subject: "alice", Action: "read", Resource: "docs/a"}}, make([]model.Decision, 1)
+	for range 2 { // The first check fills the caches.
+		budget = index.Budget{Yield: func() bool { return true }}
+		f.Machine.GetIndex().DecideWithinBudget(queries, f.Machine.GetSummary().GetHorizon(), f.GetInterval(), decisions, &budget)
+	}
+	testutil.RequireEqual(t, "reason", decisions[0].Reason, pb.Reason_ALLOWED)
 	testutil.ExpectFailure(t, "metered steps", func() error {
-		if second, last := stepCounts[1], stepCounts[ruleCount-1]; last-second > ruleCount/2 {
-			return fmt.Errorf("rule %d takes %d metered steps, and rule 2 takes %d", ruleCount, last, second)
+		if budget.StepCount >= delegationCount {
+			return fmt.Errorf("a check beside %d delegations takes %d metered steps", delegationCount, budget.StepCount)
 		}
 		return nil
 	})

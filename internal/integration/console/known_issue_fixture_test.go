@@ -22,6 +22,7 @@ import (
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/dev/testserver"
+	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/wire"
 )
@@ -47,7 +48,8 @@ type callerConnection struct {
 }
 
 func (c callerConnection) Invoke(ctx context.Context, method string, request, response any, options ...grpc.CallOption) error {
-	ctx = metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer subject="+url.QueryEscape(c.subject))
+	ctx = metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer subject="+url.QueryEscape(c.subject),
+		model.ReadsExclusionsHeader, "true")
 	return c.ClientConn.Invoke(ctx, method, request, response, options...)
 }
 

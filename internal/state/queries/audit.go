@@ -50,10 +50,14 @@ func (r *Reader) QueryAudit(caller *wire.Caller, request *pb.QueryAuditRequest) 
 	return response, nil
 }
 
-// hideRemovalReason returns match without the reason for the removal of a whole subject or group, which is for auditors.
+// hideRemovalReason returns match without the reason for a removal, which is for auditors.
 func hideRemovalReason(match *pb.AuditMatch) *pb.AuditMatch {
 	match = proto.CloneOf(match)
 	switch operation := match.GetEvent().GetWrite().GetOperation().(type) {
+	case *pb.Write_Revoke:
+		operation.Revoke.Reason = ""
+	case *pb.Write_RemoveMember:
+		operation.RemoveMember.Reason = ""
 	case *pb.Write_RevokeSubject:
 		operation.RevokeSubject.Reason = ""
 	case *pb.Write_SuspendSubject:

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/base/testutil"
@@ -71,5 +72,23 @@ func TestOnlyAuditorsReadTheReasonOfASuspensionInARequest(t *testing.T) {
 		testutil.RequireNoError(t, err)
 		testutil.RequireEqual(t, "closed by", response.Request.Closure.Subject, "admin")
 		testutil.RequireEqual(t, caller+" reads the reason", disclosesReason(response), mayRead)
+	}
+}
+
+func TestOnlyAuditorsReadTheReasonOfARevokeOrOfAMemberRemoval(t *testing.T) {
+	for _, isMembership := range []bool{false, true} {
+		f, _, _ := statetest.NewGroupFixture(t)
+		f.RunWrite("admin", `add_role {subject: "tenant" role: "auditor" scopes: "docs/**"}`)
+		if isMembership {
+			f.RunWrite("admin", `remove_member {group: "sre" subject: "alice" reason: %q}`, privateReason)
+		} else {
+			f.RunWrite("admin", `revoke {grant_id: %q reason: %q}`, f.IssueGrant("alice", time.Hour).GrantId, privateReason)
+		}
+		for caller, mayRead := range map[string]bool{"alice": false, "checker": false, "auditor": true, "tenant": !isMembership} {
+			testutil.RequireEqual(t, "the explanation for "+caller+" has the reason", disclosesReason(explainCheck(f, caller, "alice")), mayRead)
+		}
+		response, err := f.NewReader().QueryAudit(statetest.NewCaller("alice"), &pb.QueryAuditRequest{})
+		testutil.RequireNoError(t, err)
+		testutil.RequireEqual(t, "the subject's search has the reason", disclosesReason(response), false)
 	}
 }

@@ -7,14 +7,15 @@ import (
 	"polaris.example/grantd/internal/wire"
 )
 
-// ListConditions returns one page of conditions, sorted by name. Anyone who holds a grant needs them to understand it.
-func (r *Reader) ListConditions(_ *wire.Caller, request *pb.ListConditionsRequest) (*pb.ListConditionsResponse, error) {
+// ListConditions returns one page of the conditions that caller may read, sorted by name.
+func (r *Reader) ListConditions(caller *wire.Caller, request *pb.ListConditionsRequest) (*pb.ListConditionsResponse, error) {
 	result, refusal := newPage[*pb.Condition](request.GetPageSize())
 	if refusal != nil {
 		return nil, r.finishQuery(0, refusal)
 	}
+	visibility := newDefinitionVisibility(r, caller)
 	for _, stored := range r.summary.ListConditions() {
-		if isNameSelected(stored.Name, request) && !result.addCandidate(stored, stored.Name, true) {
+		if isNameSelected(stored.Name, request) && visibility.canReadCondition(stored) && !result.addCandidate(stored, stored.Name, true) {
 			break
 		}
 	}

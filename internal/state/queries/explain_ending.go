@@ -6,6 +6,7 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/state/access"
 	"polaris.example/grantd/internal/state/entity"
 	"polaris.example/grantd/internal/wire"
 )
@@ -30,7 +31,7 @@ func (e *explainer) findEnding(record entity.Grant, visibleLength int) *pb.Endin
 			return ending
 		}
 		ending := newEnding(pb.Ending_REVOCATION, revokedIndex, record.Revocation)
-		if record.RootOfGroup != "" && !e.visibility.isAuditor(e.caller) {
+		if !e.canReadRevocationReason(record) {
 			ending.Reason = ""
 		}
 		return describeLink(record, ending)
@@ -47,6 +48,15 @@ func (e *explainer) findEnding(record entity.Grant, visibleLength int) *pb.Endin
 		return nil
 	}
 	return e.findEndingAmong(append(record.GetPath(), entity.ParseOptionalID(record.ParentKey)), revokedIndex, visibleLength)
+}
+
+// canReadRevocationReason accepts the caller that revoked record, and an auditor whose search would list that revocation.
+func (e *explainer) canReadRevocationReason(record entity.Grant) bool {
+	if e.visibility.isAuditor(e.caller) || record.Revocation.GetRevoker() == e.caller.GetSubject() {
+		return true
+	}
+	permission := e.summary.Access.ResolvePermission(e.caller, access.ReadAnyAuditEvents)
+	return permission.CoversChange(&pb.Change{Resource: record.Resource, HasWildcards: record.HasWildcards, Group: record.MemberOf})
 }
 
 // listReplaceableLinks returns the memberships and the group's root whose removal revokes record by a derived write.

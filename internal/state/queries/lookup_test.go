@@ -226,7 +226,7 @@ func TestExplainNamesTheLinkThatEnded(t *testing.T) {
 		}
 		own := explainCheck(f, "alice", "alice").Candidates[0]
 		testutil.RequireEqual(t, "path", own.Path[0].Group+" "+own.Path[1].Group, "sre engineers")
-		testutil.RequireEqual(t, "reason hidden from its subject", own.Ending.Reason == "", own.Ending.Cause == pb.Ending_HOLDER_REVOCATION)
+		testutil.RequireEqual(t, "reason hidden from its subject", own.Ending.Reason, "")
 		hidden := explainCheck(f, "bob", "bob").Candidates[0]
 		onlyTime := &pb.Ending{Cause: pb.Ending_REVOCATION, Index: own.Ending.Index, EndedAt: f.Now.ToProto()}
 		if !proto.Equal(hidden.Ending, onlyTime) || strings.Contains(hidden.Explanation, `"`) {

@@ -134,6 +134,7 @@ func (w DenyRuleWriter) addVersion(rule *pb.DenyRule) {
 		t.Summary.denyRules = slices.Insert(rules, position, rule)
 	}
 	t.Meter.CountSteps(metering.StepsPerAction * len(rule.Actions))
+	w.updateUsage(rule, 1)
 	t.index.AddDenyRule(ToIndexedDenyRule(rule))
 }
 
@@ -179,6 +180,7 @@ func (w DenyRuleWriter) recordPolicyEnd() {
 func (w DenyRuleWriter) endVersion(rule *pb.DenyRule) {
 	t := w.transaction
 	w.recordPolicyEnd()
+	w.updateUsage(rule, -1)
 	t.index.EndDenyRule(model.DenyRule{Name: rule.Name, Resource: rule.Resource, ChangedIndex: t.Summary.Index})
 }
 

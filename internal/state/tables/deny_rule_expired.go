@@ -27,6 +27,9 @@ func newSavedRuleKey(number uint64) []byte {
 // DeleteExpiredDenyRules deletes rules that have expired by the floor. It saves them for a restore that lowers the floor.
 func (w DenyRuleWriter) DeleteExpiredDenyRules() {
 	t := w.transaction
+	if w.getUsage().RuleCount == len(t.Summary.denyRules) {
+		return
+	}
 	if !t.HasRule(migration.ExpiredDenyRulesAreSaved) {
 		w.DeleteDenyRules(t.Summary.HasDenyRuleExpired)
 		return

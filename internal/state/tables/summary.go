@@ -43,6 +43,8 @@ type Summary struct {
 	audit        auditlog.Chain
 	purge        purgeProgress
 	buckets      bucketSet
+	// denyRuleUsage is nil or immutable.
+	denyRuleUsage *DenyRuleUsage
 	// defaultQuota and quotaPeak are nil or immutable.
 	defaultQuota *pb.QuotaAmount
 	quotaPeak    *wire.StoredQuotaPeak

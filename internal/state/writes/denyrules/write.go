@@ -119,23 +119,13 @@ func (o putOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
 
 // checkCapacity refuses added if it would exceed a limit together with the other unexpired rules.
 func checkCapacity(e *execution.Context, added *pb.DenyRule) *apierror.Error {
-	ruleCount, followerCount := 1, min(len(added.ActionSets), 1)
-	shapes := map[model.Shape]bool{model.NewPattern(added.Resource).GetShape(): true}
-	e.Meter.CountSteps(len(e.Summary.ListDenyRules()))
-	for _, rule := range e.Summary.ListDenyRules() {
-		if rule.Name != added.Name && !e.Summary.HasDenyRuleExpired(rule) {
-			ruleCount++
-			followerCount += min(len(rule.ActionSets), 1)
-			shapes[model.NewPattern(rule.Resource).GetShape()] = true
-		}
-	}
-	switch {
-	case ruleCount > MaxRuleCount:
+	switch usage := e.DenyRules.PredictUsage(added); {
+	case usage.RuleCount > MaxRuleCount:
 		return apierror.New(apierror.LimitExceeded, "the cluster has %d deny rules, which is the limit; delete one first", MaxRuleCount)
-	case followerCount > MaxFollowerCount:
+	case usage.FollowerCount > MaxFollowerCount:
 		return apierror.NewForField(apierror.LimitExceeded, validation.ActionSetsField,
 			"%d deny rules name action sets, which is the limit; list the actions instead", MaxFollowerCount)
-	case len(shapes) > MaxShapeCount:
+	case len(usage.ShapeCounts) > MaxShapeCount:
 		return apierror.NewForField(apierror.LimitExceeded, "resource",
 			"the patterns of deny rules have %d shapes, which is the limit; use the segment count and the wildcard positions of another rule",
 			MaxShapeCount)
