@@ -259,7 +259,9 @@ type Baseline struct {
 	EarliestUnixNanos int64                  `protobuf:"fixed64,1,opt,name=earliest_unix_nanos,json=earliestUnixNanos,proto3" json:"earliest_unix_nanos,omitempty"`
 	LatestUnixNanos   int64                  `protobuf:"fixed64,2,opt,name=latest_unix_nanos,json=latestUnixNanos,proto3" json:"latest_unix_nanos,omitempty"`
 	// True if it is a copy of one or two voters' baselines, which the local witness has never confirmed.
-	Provisional   bool `protobuf:"varint,3,opt,name=provisional,proto3" json:"provisional,omitempty"`
+	Provisional bool `protobuf:"varint,3,opt,name=provisional,proto3" json:"provisional,omitempty"`
+	// Unset unless the sender's witness has stepped back.
+	BackwardStep  *BackwardStep `protobuf:"bytes,4,opt,name=backward_step,json=backwardStep,proto3" json:"backward_step,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -315,6 +317,84 @@ func (x *Baseline) GetProvisional() bool {
 	return false
 }
 
+func (x *Baseline) GetBackwardStep() *BackwardStep {
+	if x != nil {
+		return x.BackwardStep
+	}
+	return nil
+}
+
+// BackwardStep says that true time can be ahead of the sender's witness by up to size_nanos plus width_nanos.
+type BackwardStep struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	SizeNanos  int64                  `protobuf:"varint,1,opt,name=size_nanos,json=sizeNanos,proto3" json:"size_nanos,omitempty"`
+	WidthNanos int64                  `protobuf:"varint,2,opt,name=width_nanos,json=widthNanos,proto3" json:"width_nanos,omitempty"`
+	// True if two other voters have reported a step too.
+	Common bool `protobuf:"varint,3,opt,name=common,proto3" json:"common,omitempty"`
+	// The size before a correction of the witness that has not taken effect yet, or else size_nanos.
+	PreviousSizeNanos int64 `protobuf:"varint,4,opt,name=previous_size_nanos,json=previousSizeNanos,proto3" json:"previous_size_nanos,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *BackwardStep) Reset() {
+	*x = BackwardStep{}
+	mi := &file_grantd_wire_v1_clock_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackwardStep) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackwardStep) ProtoMessage() {}
+
+func (x *BackwardStep) ProtoReflect() protoreflect.Message {
+	mi := &file_grantd_wire_v1_clock_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackwardStep.ProtoReflect.Descriptor instead.
+func (*BackwardStep) Descriptor() ([]byte, []int) {
+	return file_grantd_wire_v1_clock_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *BackwardStep) GetSizeNanos() int64 {
+	if x != nil {
+		return x.SizeNanos
+	}
+	return 0
+}
+
+func (x *BackwardStep) GetWidthNanos() int64 {
+	if x != nil {
+		return x.WidthNanos
+	}
+	return 0
+}
+
+func (x *BackwardStep) GetCommon() bool {
+	if x != nil {
+		return x.Common
+	}
+	return false
+}
+
+func (x *BackwardStep) GetPreviousSizeNanos() int64 {
+	if x != nil {
+		return x.PreviousSizeNanos
+	}
+	return 0
+}
+
 // SavedBaseline is the baseline when one boot of the local witness showed counter_nanos.
 type SavedBaseline struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -340,7 +420,7 @@ type SavedBaseline struct {
 
 func (x *SavedBaseline) Reset() {
 	*x = SavedBaseline{}
-	mi := &file_grantd_wire_v1_clock_proto_msgTypes[4]
+	mi := &file_grantd_wire_v1_clock_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -352,7 +432,7 @@ func (x *SavedBaseline) String() string {
 func (*SavedBaseline) ProtoMessage() {}
 
 func (x *SavedBaseline) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_clock_proto_msgTypes[4]
+	mi := &file_grantd_wire_v1_clock_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -365,7 +445,7 @@ func (x *SavedBaseline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedBaseline.ProtoReflect.Descriptor instead.
 func (*SavedBaseline) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_clock_proto_rawDescGZIP(), []int{4}
+	return file_grantd_wire_v1_clock_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SavedBaseline) GetBootId() uint64 {
@@ -461,11 +541,19 @@ const file_grantd_wire_v1_clock_proto_rawDesc = "" +
 	"\vClockRecord\x12.\n" +
 	"\x13earliest_unix_nanos\x18\x01 \x01(\x10R\x11earliestUnixNanos\x12*\n" +
 	"\x11latest_unix_nanos\x18\x02 \x01(\x10R\x0flatestUnixNanos\x124\n" +
-	"\bevidence\x18\x03 \x03(\v2\x18.grantd.wire.v1.EvidenceR\bevidence\"\x88\x01\n" +
+	"\bevidence\x18\x03 \x03(\v2\x18.grantd.wire.v1.EvidenceR\bevidence\"\xcb\x01\n" +
 	"\bBaseline\x12.\n" +
 	"\x13earliest_unix_nanos\x18\x01 \x01(\x10R\x11earliestUnixNanos\x12*\n" +
 	"\x11latest_unix_nanos\x18\x02 \x01(\x10R\x0flatestUnixNanos\x12 \n" +
-	"\vprovisional\x18\x03 \x01(\bR\vprovisional\"\xca\x03\n" +
+	"\vprovisional\x18\x03 \x01(\bR\vprovisional\x12A\n" +
+	"\rbackward_step\x18\x04 \x01(\v2\x1c.grantd.wire.v1.BackwardStepR\fbackwardStep\"\x96\x01\n" +
+	"\fBackwardStep\x12\x1d\n" +
+	"\n" +
+	"size_nanos\x18\x01 \x01(\x03R\tsizeNanos\x12\x1f\n" +
+	"\vwidth_nanos\x18\x02 \x01(\x03R\n" +
+	"widthNanos\x12\x16\n" +
+	"\x06common\x18\x03 \x01(\bR\x06common\x12.\n" +
+	"\x13previous_size_nanos\x18\x04 \x01(\x03R\x11previousSizeNanos\"\xca\x03\n" +
 	"\rSavedBaseline\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12#\n" +
 	"\rcounter_nanos\x18\x02 \x01(\x03R\fcounterNanos\x124\n" +
@@ -492,24 +580,26 @@ func file_grantd_wire_v1_clock_proto_rawDescGZIP() []byte {
 	return file_grantd_wire_v1_clock_proto_rawDescData
 }
 
-var file_grantd_wire_v1_clock_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_grantd_wire_v1_clock_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_grantd_wire_v1_clock_proto_goTypes = []any{
 	(*Observation)(nil),   // 0: grantd.wire.v1.Observation
 	(*Evidence)(nil),      // 1: grantd.wire.v1.Evidence
 	(*ClockRecord)(nil),   // 2: grantd.wire.v1.ClockRecord
 	(*Baseline)(nil),      // 3: grantd.wire.v1.Baseline
-	(*SavedBaseline)(nil), // 4: grantd.wire.v1.SavedBaseline
+	(*BackwardStep)(nil),  // 4: grantd.wire.v1.BackwardStep
+	(*SavedBaseline)(nil), // 5: grantd.wire.v1.SavedBaseline
 }
 var file_grantd_wire_v1_clock_proto_depIdxs = []int32{
 	0, // 0: grantd.wire.v1.Evidence.observation:type_name -> grantd.wire.v1.Observation
 	1, // 1: grantd.wire.v1.ClockRecord.evidence:type_name -> grantd.wire.v1.Evidence
-	3, // 2: grantd.wire.v1.SavedBaseline.baseline:type_name -> grantd.wire.v1.Baseline
-	3, // 3: grantd.wire.v1.SavedBaseline.suspected_baseline:type_name -> grantd.wire.v1.Baseline
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	4, // 2: grantd.wire.v1.Baseline.backward_step:type_name -> grantd.wire.v1.BackwardStep
+	3, // 3: grantd.wire.v1.SavedBaseline.baseline:type_name -> grantd.wire.v1.Baseline
+	3, // 4: grantd.wire.v1.SavedBaseline.suspected_baseline:type_name -> grantd.wire.v1.Baseline
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_grantd_wire_v1_clock_proto_init() }
@@ -523,7 +613,7 @@ func file_grantd_wire_v1_clock_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_grantd_wire_v1_clock_proto_rawDesc), len(file_grantd_wire_v1_clock_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -91,6 +91,7 @@ func (t *Tracker) narrowBaseline(estimate *Estimate) {
 	switch {
 	case !t.baseline.isSet || estimate.isAccepted:
 		t.acceptance, t.refusal, t.tickedTime = baseline{}, stepRefusal{}, 0
+		t.backwardStep = backwardStep{}
 	case estimate.hasStep:
 		t.maxWitnessLead = max(t.maxWitnessLead, estimate.localLatest.Sub(expected.Latest))
 		t.narrowByCoveredStep(estimate.quorumHull, now)
@@ -126,7 +127,7 @@ func (t *Tracker) GetBaseline(now Reading) *wire.Baseline {
 		return nil
 	}
 	message := encodeBaseline(t.baseline.getInterval(now))
-	message.Provisional = t.local.isProvisional
+	message.Provisional, message.BackwardStep = t.local.isProvisional, t.backwardStep.encodeStep(now)
 	return message
 }
 

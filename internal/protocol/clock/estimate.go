@@ -111,6 +111,7 @@ func (t *Tracker) GetEstimate(now Reading, floor model.Time) *Estimate {
 		}
 	}
 	t.narrowBaseline(&result)
+	t.backwardStep.coverTrueTime(&result)
 	if !result.hasStep && result.hull == result.witnessed {
 		result.retained = t.findUpperBound(&result)
 	}

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"polaris.example/grantd/internal/base/testutil"
-	"polaris.example/grantd/internal/replica/witness"
 )
 
 // A freeze below about a round trip leaves no baseline wholly ahead, so nothing repairs it. Every interval must still contain true time.
@@ -47,28 +46,4 @@ func TestKnownIssueShortFreezesInTurnAccumulate(t *testing.T) {
 			testutil.ExpectFailure(t, "has no interval of at most", func() error { return lastError })
 		})
 	}
-}
-
-// Each freeze moves a baseline toward the stepped witnesses, and followVoters moves none away from the local witness.
-func TestKnownIssueFreezesInTurnEndTheCoverOfABackwardStep(t *testing.T) {
-	const step, freeze, gap = -1500 * time.Millisecond, time.Second, 4 * time.Second
-	c := newFullCluster(t, voterCount, nearSiteDelay)
-	for _, node := range c.nodes {
-		c.setFault(node, witness.Fault{Offset: step})
-	}
-	c.runFor(gap, nil)
-	c.requireReason("", c.nodes...)
-	for index := range 3 {
-		c.freezeTogether(c.nodes[index:index+1], freeze)
-		c.runFor(gap, nil)
-	}
-	testutil.ExpectFailure(t, "behind true time", func() error {
-		for _, node := range c.nodes {
-			interval, err := node.estimate.GetInterval(c.readClocks(node), 0, c.floor)
-			if lag := c.getTrueTime().Sub(interval.Latest); err == nil && lag > 0 {
-				return fmt.Errorf("%s: the upper bound is %v behind true time", node.name, lag)
-			}
-		}
-		return nil
-	})
 }

@@ -20,6 +20,7 @@ func (t *Tracker) NewRecord(now Reading, floor model.Time, minRound uint64) (*wi
 		votes = votes[:count]
 		estimate = t.combineAllVotes(votes, now, floor)
 	}
+	t.backwardStep.coverTrueTime(&estimate)
 	interval, err := estimate.GetInterval(now, 0, floor)
 	if err != nil {
 		return nil, err

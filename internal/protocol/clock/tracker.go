@@ -58,6 +58,8 @@ type source struct {
 	hasStep      bool
 	// isProvisional is wire.Baseline.Provisional of the node's baseline.
 	isProvisional bool
+	// backwardStep is the one in the latest reply. Unused for the local witness.
+	backwardStep backwardStep
 	// These describe the latest reply, even if it came too late to count.
 	hasEvidence, lacksBaseline bool
 }
@@ -77,6 +79,7 @@ type Tracker struct {
 	baseline, acceptance baseline
 	refusal              stepRefusal
 	coveredStep          coveredStep
+	backwardStep         backwardStep
 	// commonStep is the offset of the last step that other voters have seen too, until it is undone or accepted.
 	commonStep stepOffset
 	// confirmedStep is the local witness's time at ConfirmStep, until that step ends.
@@ -142,7 +145,7 @@ func (t *Tracker) SetNodes(nodes []*pb.Node) {
 		if previous != nil && containsKey(next.keys, previous.latest.key) {
 			next.latest, next.round = previous.latest, previous.round
 			next.baseline, next.sentBaseline, next.hasStep = previous.baseline, previous.sentBaseline, previous.hasStep
-			next.isProvisional = previous.isProvisional
+			next.isProvisional, next.backwardStep = previous.isProvisional, previous.backwardStep
 		}
 		if next.node == t.config.Node {
 			local = next
@@ -218,6 +221,9 @@ func (t *Tracker) admitLocal(poll Poll, floor model.Time) (sample, *apierror.Err
 		return sample{}, err
 	}
 	stepError := t.checkContinuity(result.getInterval(), poll.ReceivedAt)
+	if stepError == nil {
+		t.updateBackwardStep(result.getInterval(), poll.ReceivedAt)
+	}
 	// floor may postdate a poll that waited in a queue, so this test grants the observation
 	// its whole lifetime. Every estimate repeats the test with the actual age.
 	if getSignedInterval(observation).Latest.Add(max(result.maxAge, evidence.Lifetime)) < floor {

@@ -38,6 +38,8 @@ func (t *Tracker) ObserveBaseline(node string, message *wire.Baseline, roundSent
 		return
 	}
 	origin.baseline, origin.isProvisional = newBaseline(origin.sentBaseline.Advance(0, roundTrip), now), message.GetProvisional()
+	origin.backwardStep = decodeBackwardStep(message.GetBackwardStep())
+	t.confirmBackwardStep(now)
 	if t.baseline.isSet {
 		t.narrowToVoters(t.baseline.getInterval(now), now)
 	}
@@ -93,6 +95,7 @@ func (t *Tracker) collectOverlappingBounds(interval model.Interval, now Reading)
 // followVoters moves the baseline toward the local witness, if other voters' baselines contradict it too.
 // A move back takes quorumSize of them, because two can have been frozen.
 func (t *Tracker) followVoters(witnessed model.Interval, now Reading) {
+	t.followVotersAhead(witnessed, now)
 	expected := t.baseline.getInterval(now)
 	if witnessed.Overlaps(expected) {
 		return
@@ -105,15 +108,38 @@ func (t *Tracker) followVoters(witnessed model.Interval, now Reading) {
 			behind.addInterval(other)
 		}
 	}
-	if target, hasQuorum := behind.getInterval(); hasQuorum {
+	// During a step back, the voters that are behind can all have been frozen.
+	isStepCovered := t.backwardStep.isCommon && t.backwardStep.size > 0 && !t.haveVotersEndedBackwardStep(now)
+	if target, hasQuorum := behind.getInterval(); hasQuorum && !isStepCovered {
 		t.replaceBaseline(t.getMovedBaseline(target, witnessed, now))
 	}
 }
 
-// getMovedBaseline returns the end of target that faces the baseline. The result
-// is not set unless it admits witnessed, and is nearer to that than the baseline is.
-func (t *Tracker) getMovedBaseline(target, witnessed model.Interval, now Reading) baseline {
+// followVotersAhead repairs a freeze during a step back of the witnesses, which takes a move away from the local one. A voter whose
+// two timebases are fast must not cause that, so the replica must have seen the step itself, or quorumSize voters must be ahead.
+func (t *Tracker) followVotersAhead(witnessed model.Interval, now Reading) {
 	expected := t.baseline.getInterval(now)
+	var ahead quorumBounds
+	var target model.Interval
+	for other := range t.iterateVoterBaselines(now) {
+		if other.Earliest <= max(expected.Latest, witnessed.Latest) {
+			continue
+		}
+		ahead.addInterval(other)
+		if other.Earliest > target.Earliest && t.backwardStep.explainsLead(other.Earliest, witnessed, now) {
+			target = other
+		}
+	}
+	if quorum, hasQuorum := ahead.getInterval(); hasQuorum && target.Earliest == 0 {
+		target = quorum
+	}
+	if target = getFacingEnd(target, expected); target.Earliest > expected.Latest && checkStep(witnessed, target) == nil {
+		t.replaceBaseline(newBaseline(target, now))
+	}
+}
+
+// getFacingEnd returns the end of target that faces expected.
+func getFacingEnd(target, expected model.Interval) model.Interval {
 	offset := getOffset(target, expected)
 	width := maxAdoptedWidth + 2*(offset.Abs()/driftDivisor)
 	if offset > 0 {
@@ -121,6 +147,15 @@ func (t *Tracker) getMovedBaseline(target, witnessed model.Interval, now Reading
 	} else {
 		target.Earliest = max(target.Earliest, target.Latest.Add(-width))
 	}
+	return target
+}
+
+// getMovedBaseline returns the end of target that faces the baseline. The result
+// is not set unless it admits witnessed, and is nearer to that than the baseline is.
+func (t *Tracker) getMovedBaseline(target, witnessed model.Interval, now Reading) baseline {
+	expected := t.baseline.getInterval(now)
+	offset := getOffset(target, expected)
+	target = getFacingEnd(target, expected)
 	if offset == 0 || checkStep(witnessed, target) != nil || getOffset(witnessed, target).Abs() >= getOffset(witnessed, expected).Abs() {
 		return baseline{}
 	}
@@ -129,6 +164,9 @@ func (t *Tracker) getMovedBaseline(target, witnessed model.Interval, now Reading
 
 func (t *Tracker) replaceBaseline(next baseline) {
 	if next.isSet {
+		if next.interval.Earliest > t.baseline.getInterval(next.reading).Latest {
+			t.adoptBackwardStep(next.reading)
+		}
 		t.baseline, t.refusal, t.maxWitnessLead, t.tickedTime = next, stepRefusal{}, 0, 0
 		t.coveredStep, t.commonStep = coveredStep{}, stepOffset{}
 	}
@@ -207,9 +245,11 @@ func (t *Tracker) inheritBaseline(now Reading) {
 			t.discardBaseline()
 		}
 	case count >= quorumSize || count > 0 && !t.isAwaitingBaseline(now) && (t.refusal.isActive || t.isCoveringStep):
+		t.adoptBackwardStep(now)
 		t.narrowToVoters(hull, now)
 	case count > 0 && !t.hasDiscardedBaseline && !t.isAwaitingBaseline(now) && !t.haveMostVotersRebooted():
 		t.local.isProvisional = true
+		t.adoptBackwardStep(now)
 		t.narrowToVoters(hull, now)
 	}
 }
@@ -224,7 +264,7 @@ func (t *Tracker) haveMostVotersRebooted() bool {
 func (t *Tracker) discardBaseline() {
 	t.baseline, t.refusal, t.maxWitnessLead, t.tickedTime = baseline{}, stepRefusal{}, 0, 0
 	t.coveredStep, t.isCoveringStep, t.local.isProvisional = coveredStep{}, false, false
-	t.commonStep, t.hasDiscardedBaseline = stepOffset{}, true
+	t.commonStep, t.backwardStep, t.hasDiscardedBaseline = stepOffset{}, backwardStep{}, true
 	// The step was one from the discarded baseline, so no heartbeat may provide a replacement for that.
 	t.ExpireAnswer()
 }
