@@ -261,9 +261,11 @@ type Baseline struct {
 	// True if it is a copy of one or two voters' baselines, which the local witness has never confirmed.
 	Provisional bool `protobuf:"varint,3,opt,name=provisional,proto3" json:"provisional,omitempty"`
 	// Unset unless the sender's witness has stepped back.
-	BackwardStep  *BackwardStep `protobuf:"bytes,4,opt,name=backward_step,json=backwardStep,proto3" json:"backward_step,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	BackwardStep *BackwardStep `protobuf:"bytes,4,opt,name=backward_step,json=backwardStep,proto3" json:"backward_step,omitempty"`
+	// An upper bound that only the sender's slower timebase has advanced, for the voters of its site. 0 if it has none.
+	SharedLatestUnixNanos int64 `protobuf:"fixed64,5,opt,name=shared_latest_unix_nanos,json=sharedLatestUnixNanos,proto3" json:"shared_latest_unix_nanos,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Baseline) Reset() {
@@ -322,6 +324,13 @@ func (x *Baseline) GetBackwardStep() *BackwardStep {
 		return x.BackwardStep
 	}
 	return nil
+}
+
+func (x *Baseline) GetSharedLatestUnixNanos() int64 {
+	if x != nil {
+		return x.SharedLatestUnixNanos
+	}
+	return 0
 }
 
 // BackwardStep says that true time can be ahead of the sender's witness by up to size_nanos plus width_nanos.
@@ -541,12 +550,13 @@ const file_grantd_wire_v1_clock_proto_rawDesc = "" +
 	"\vClockRecord\x12.\n" +
 	"\x13earliest_unix_nanos\x18\x01 \x01(\x10R\x11earliestUnixNanos\x12*\n" +
 	"\x11latest_unix_nanos\x18\x02 \x01(\x10R\x0flatestUnixNanos\x124\n" +
-	"\bevidence\x18\x03 \x03(\v2\x18.grantd.wire.v1.EvidenceR\bevidence\"\xcb\x01\n" +
+	"\bevidence\x18\x03 \x03(\v2\x18.grantd.wire.v1.EvidenceR\bevidence\"\x84\x02\n" +
 	"\bBaseline\x12.\n" +
 	"\x13earliest_unix_nanos\x18\x01 \x01(\x10R\x11earliestUnixNanos\x12*\n" +
 	"\x11latest_unix_nanos\x18\x02 \x01(\x10R\x0flatestUnixNanos\x12 \n" +
 	"\vprovisional\x18\x03 \x01(\bR\vprovisional\x12A\n" +
-	"\rbackward_step\x18\x04 \x01(\v2\x1c.grantd.wire.v1.BackwardStepR\fbackwardStep\"\x96\x01\n" +
+	"\rbackward_step\x18\x04 \x01(\v2\x1c.grantd.wire.v1.BackwardStepR\fbackwardStep\x127\n" +
+	"\x18shared_latest_unix_nanos\x18\x05 \x01(\x10R\x15sharedLatestUnixNanos\"\x96\x01\n" +
 	"\fBackwardStep\x12\x1d\n" +
 	"\n" +
 	"size_nanos\x18\x01 \x01(\x03R\tsizeNanos\x12\x1f\n" +

@@ -248,6 +248,12 @@ func (m *Baseline) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SharedLatestUnixNanos != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SharedLatestUnixNanos))
+		i--
+		dAtA[i] = 0x29
+	}
 	if m.BackwardStep != nil {
 		size, err := m.BackwardStep.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -551,6 +557,9 @@ func (m *Baseline) SizeVT() (n int) {
 	if m.BackwardStep != nil {
 		l = m.BackwardStep.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SharedLatestUnixNanos != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1206,6 +1215,16 @@ func (m *Baseline) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SharedLatestUnixNanos", wireType)
+			}
+			m.SharedLatestUnixNanos = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SharedLatestUnixNanos = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -11,7 +11,7 @@ import (
 // against a step of many witnesses at once, such as a bad upstream server causes.
 //
 // The invariant: no witness moves a baseline, and every decision interval overlaps or covers it. Witnesses
-// only narrow it. It moves by an admin's acceptance (acceptance.go), or by other voters' timebases (voter_baselines.go).
+// only narrow it. It moves by an admin's acceptance (acceptance.go), or by other voters' timebases (voter_baselines.go, short_freeze.go).
 
 // maxCoveredWidth bounds a decision interval that covers a step. The drift bound doubles a step before the baseline reaches it.
 const maxCoveredWidth = 2 * (maxForwardStep + maxBackwardStep)
@@ -91,7 +91,7 @@ func (t *Tracker) narrowBaseline(estimate *Estimate) {
 	switch {
 	case !t.baseline.isSet || estimate.isAccepted:
 		t.acceptance, t.refusal, t.tickedTime = baseline{}, stepRefusal{}, 0
-		t.backwardStep = backwardStep{}
+		t.backwardStep, t.sharedBound = backwardStep{}, sharedBound{latest: witnessed.Latest, reading: now}
 	case estimate.hasStep:
 		t.maxWitnessLead = max(t.maxWitnessLead, estimate.localLatest.Sub(expected.Latest))
 		t.narrowByCoveredStep(estimate.quorumHull, now)
@@ -128,6 +128,7 @@ func (t *Tracker) GetBaseline(now Reading) *wire.Baseline {
 	}
 	message := encodeBaseline(t.baseline.getInterval(now))
 	message.Provisional, message.BackwardStep = t.local.isProvisional, t.backwardStep.encodeStep(now)
+	message.SharedLatestUnixNanos = int64(t.getSharedLatest(now))
 	return message
 }
 

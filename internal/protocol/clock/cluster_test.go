@@ -45,6 +45,8 @@ type testCluster struct {
 	isFullProtocol bool
 	// siteDelay, if set, replaces the random delay of a message between two sites. Two consecutive nodes share a site.
 	siteDelay time.Duration
+	// If hasFastSiteLinks is true, a message within a site arrives at once.
+	hasFastSiteLinks bool
 	// If isFloorFixed is true, no node appends a record.
 	isFloorFixed bool
 	// An answer of a witness is up to maxPollLatency old when the replica reads its clocks.
@@ -154,6 +156,12 @@ func (c *testCluster) newPoll(node *testNode) clock.Poll {
 
 // sendMessage runs deliver at receiver after 5 to 40 ms, unless siteDelay is set.
 func (c *testCluster) sendMessage(sender, receiver *testNode, deliver func()) {
+	if c.hasFastSiteLinks && sender.site == receiver.site {
+		if !receiver.isDown {
+			deliver()
+		}
+		return
+	}
 	delay := time.Duration(1+c.random.IntN(8)) * stepDuration
 	if c.siteDelay > 0 {
 		if delay = c.siteDelay; sender.site == receiver.site {
@@ -183,6 +191,11 @@ func (c *testCluster) sendRound(holder *testNode) {
 		holder.tracker.ObserveLocal(probe, c.floor)
 	}
 	for _, grantor := range c.nodes {
+		if c.hasFastSiteLinks && !grantor.isDown {
+			// A replica sends a heartbeat as often as a round.
+			heartbeat := holder.tracker.GetBaseline(sentAt)
+			c.sendMessage(holder, grantor, func() { grantor.tracker.ObserveReplacement(holder.name, heartbeat, c.readClocks(grantor)) })
+		}
 		c.sendMessage(holder, grantor, func() {
 			signed, baseline := grantor.tracker.GetLocalEvidence(c.readClocks(grantor)), grantor.tracker.GetBaseline(c.readClocks(grantor))
 			c.sendMessage(grantor, holder, func() {

@@ -129,7 +129,7 @@ func (c *testCluster) freezeInTurn(frozenCount int, freeze, gap time.Duration) {
 
 // Each freeze exceeds a round trip. known_issues_test.go has the cases that accumulate.
 func TestFreezesInTurnDoNotAccumulate(t *testing.T) {
-	for _, test := range []struct{ frozenCount, voterCount int }{{1, 5}, {2, 5}, {3, 5}, {1, 6}, {3, 6}} {
+	for _, test := range []struct{ frozenCount, voterCount int }{{1, 5}, {2, 5}, {3, 5}, {1, 6}, {2, 6}, {3, 6}} {
 		t.Run(fmt.Sprint(test.frozenCount, " of ", test.voterCount), func(t *testing.T) {
 			t.Parallel()
 			c := newFullCluster(t, test.voterCount, nearSiteDelay)

@@ -10,13 +10,14 @@ import (
 	"polaris.example/grantd/internal/base/testutil"
 )
 
-// A freeze below about a round trip leaves no baseline wholly ahead, so nothing repairs it. Every interval must still contain true time.
+// A message within a site takes 5 ms here, so no voter is near enough to repair a freeze below a round trip between sites.
+// Every interval must still contain true time.
 func TestKnownIssueShortFreezesInTurnAccumulate(t *testing.T) {
 	type freezeCase struct {
 		voterCount, frozenCount int
 		siteDelay, freeze, gap  time.Duration
 	}
-	tests := []freezeCase{{6, 2, nearSiteDelay, 50 * time.Millisecond, 200 * time.Millisecond}}
+	var tests []freezeCase
 	for _, voterCount := range []int{5, 6} {
 		for _, frozenCount := range []int{1, 2, 3} {
 			tests = append(tests,

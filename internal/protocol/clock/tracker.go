@@ -58,6 +58,8 @@ type source struct {
 	hasStep      bool
 	// isProvisional is wire.Baseline.Provisional of the node's baseline.
 	isProvisional bool
+	// minRoundTrip is that of the fastest reply with a baseline, or 0.
+	minRoundTrip time.Duration
 	// backwardStep is the one in the latest reply. Unused for the local witness.
 	backwardStep backwardStep
 	// These describe the latest reply, even if it came too late to count.
@@ -80,6 +82,7 @@ type Tracker struct {
 	refusal              stepRefusal
 	coveredStep          coveredStep
 	backwardStep         backwardStep
+	sharedBound          sharedBound
 	// commonStep is the offset of the last step that other voters have seen too, until it is undone or accepted.
 	commonStep stepOffset
 	// confirmedStep is the local witness's time at ConfirmStep, until that step ends.
@@ -222,6 +225,7 @@ func (t *Tracker) admitLocal(poll Poll, floor model.Time) (sample, *apierror.Err
 	}
 	stepError := t.checkContinuity(result.getInterval(), poll.ReceivedAt)
 	if stepError == nil {
+		t.repairShortFreeze(result.getInterval(), poll.ReceivedAt)
 		t.updateBackwardStep(result.getInterval(), poll.ReceivedAt)
 	}
 	// floor may postdate a poll that waited in a queue, so this test grants the observation

@@ -40,6 +40,10 @@ func (t *Tracker) ObserveBaseline(node string, message *wire.Baseline, roundSent
 	origin.baseline, origin.isProvisional = newBaseline(origin.sentBaseline.Advance(0, roundTrip), now), message.GetProvisional()
 	origin.backwardStep = decodeBackwardStep(message.GetBackwardStep())
 	t.confirmBackwardStep(now)
+	if origin.minRoundTrip == 0 || roundTrip < origin.minRoundTrip {
+		origin.minRoundTrip = max(roundTrip, time.Nanosecond)
+	}
+	t.observeSharedLatest(origin, message, now)
 	if t.baseline.isSet {
 		t.narrowToVoters(t.baseline.getInterval(now), now)
 	}
@@ -178,9 +182,11 @@ func (t *Tracker) ObserveReplacement(node string, message *wire.Baseline, now Re
 	if t.localError != errSteppedForward {
 		t.replacement = baseline{}
 	}
-	if origin := t.findSource(node); origin == nil || !origin.isVoter || message == nil {
+	origin := t.findSource(node)
+	if origin == nil || !origin.isVoter || message == nil {
 		return
 	}
+	t.observeSharedLatest(origin, message, now)
 	t.compareBaseline(message, now)
 	if t.localError != errSteppedForward {
 		return

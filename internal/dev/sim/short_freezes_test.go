@@ -8,12 +8,11 @@ import (
 	"testing"
 	"time"
 
-	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/model"
 )
 
-// A freeze below about a round trip leaves no baseline wholly ahead, so nothing repairs it.
-func TestKnownIssueShortFreezesInTurnLeaveALag(t *testing.T) {
+// A freeze below about a round trip leaves no baseline wholly ahead, so only the other voter of its site can repair it.
+func TestShortFreezesInTurnLeaveNoLag(t *testing.T) {
 	const turnCount = 30
 	for _, test := range []struct {
 		options             Options
@@ -36,14 +35,11 @@ func TestKnownIssueShortFreezesInTurnLeaveALag(t *testing.T) {
 			s.runFor(evidenceLifetime)
 			s.requireReady(s.machines...)
 			maxLag := slices.Max(s.options.RoundTrips[:])
-			testutil.ExpectFailure(t, "trails true time", func() error {
-				for _, m := range s.machines {
-					if lag := s.getTrueTime().Sub(model.TimeFromProto(m.getStatus().GetInterval().GetEarliest())); lag > maxLag {
-						return fmt.Errorf("the lower bound of %s trails true time by %v, expected at most %v", m.name, lag, maxLag)
-					}
+			for _, m := range s.machines {
+				if lag := s.getTrueTime().Sub(model.TimeFromProto(m.getStatus().GetInterval().GetEarliest())); lag > maxLag {
+					t.Errorf("the lower bound of %s trails true time by %v, expected at most %v", m.name, lag, maxLag)
 				}
-				return nil
-			})
+			}
 		})
 	}
 }
