@@ -67,8 +67,9 @@ type Environment interface {
 	SetExitNotice(notice *wire.ExitNotice)
 	// GetWitnessRunTime returns a clock that advances only while a witness process runs.
 	GetWitnessRunTime() time.Duration
-	// ProbeWitness requests an exchange with the witness for ObservePoll. It and all later polls have at least round as clock.Poll.Round.
-	ProbeWitness(round uint64)
+	// ProbeWitness requests an exchange with the witness for ObservePoll. It and all later polls have at least round and
+	// sequence as clock.Poll.Round and clock.Poll.Sequence.
+	ProbeWitness(round, sequence uint64)
 	// GetWitnessBoot returns the boot of the witness whose page is attached.
 	GetWitnessBoot() clock.WitnessBoot
 	// WriteLinks stores the state of the links in the witness page, for the next process.

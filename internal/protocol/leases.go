@@ -55,6 +55,7 @@ func (m *raftMember) getLeaseDurations() lease.Durations {
 
 func (m *raftMember) tickLeases() {
 	n := m.node
+	m.sendOverdueReplies()
 	m.leases.SetExtraDelays(n.delays)
 	hasClock := n.clocks.getClockFailure() == nil
 	if n.config.DisableLeases || n.stopping || n.clocks.timebases.HasDisagreement() || !hasClock {
@@ -122,7 +123,7 @@ func (m *raftMember) sendRound(recipients membership.Values) {
 		OutsideConnectedMajority: !cluster.IsInConnectedMajority(),
 		RelayRaftId:              m.selectRelay(),
 	})
-	n.environment.ProbeWitness(n.sentRound)
+	n.probeWitness()
 }
 
 func (m *raftMember) handleLeaseRequest(from exchange.Identity, request *wire.LeaseRequest) {
@@ -136,11 +137,8 @@ func (m *raftMember) handleLeaseRequest(from exchange.Identity, request *wire.Le
 	if reply == nil {
 		return
 	}
-	now := n.environment.ReadClocks()
-	reply.Evidence = n.clocks.tracker.GetLocalEvidence(now)
-	reply.Baseline = n.clocks.tracker.GetBaseline(now)
 	m.attachLogPosition(reply)
-	m.sendTo(from.Node, from.RaftID, &wire.Envelope{Body: &wire.Envelope_LeaseReply{LeaseReply: reply}})
+	m.sendReplyAfterProbe(from, reply)
 }
 
 func (m *raftMember) handleLeaseReply(from exchange.Identity, reply *wire.LeaseReply) {
@@ -161,7 +159,7 @@ func (m *raftMember) handleLeaseReply(from exchange.Identity, reply *wire.LeaseR
 			peer.ObserveRoundTrip(n.tick, now.MaxElapsedSince(sentAt))
 		}
 		n.clocks.tracker.ObserveBaseline(from.Node, reply.Baseline, sentAt, now)
-		n.clocks.tracker.ObserveRemote(from.Node, reply.Evidence, round, sentAt, now)
+		n.clocks.tracker.ObserveRemote(from.Node, reply.Evidence, m.getEvidenceRound(reply, round), sentAt, now)
 		n.clocks.invalidateEstimate()
 	}
 }

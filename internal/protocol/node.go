@@ -129,8 +129,10 @@ type Node struct {
 	roundRequests *check.RoundRequests
 	// sentRound is the highest lease round of this process.
 	sentRound uint64
-	parent    Parent
-	forwarder *forwarder.Forwarder
+	// probeSequence counts the probes of the local witness.
+	probeSequence uint64
+	parent        Parent
+	forwarder     *forwarder.Forwarder
 
 	capacityScarce bool
 	resourcesLow   bool
@@ -249,13 +251,16 @@ func (n *Node) requestWakeup(now, at time.Duration) {
 func (n *Node) ObservePoll(poll clock.Poll) {
 	if poll.IsProbe {
 		n.clocks.observeProbe(poll)
-		return
+	} else {
+		// A new boot can mean that the machine was resumed from a memory image.
+		if poll.BootID != n.clocks.witnessBootID && n.member != nil {
+			n.member.leases.ReturnLeases()
+		}
+		n.clocks.observePoll(poll, n.tick, n.sentRound)
 	}
-	// A new boot can mean that the machine was resumed from a memory image.
-	if poll.BootID != n.clocks.witnessBootID && n.member != nil {
-		n.member.leases.ReturnLeases()
+	if n.member != nil {
+		n.member.sendProbedReplies()
 	}
-	n.clocks.observePoll(poll, n.tick, n.sentRound)
 }
 
 // Receive handles a message from the authenticated node from.

@@ -37,11 +37,12 @@ type raftMember struct {
 	accessHistory *check.AccessHistory
 	releasedFloor check.ReleasedFloor
 
-	leases     *exchange.Exchange
-	coverage   recovery.Coverage
-	divergence divergence.Detector
-	entryAge   entryAge
-	syncLeases synclease.Guard
+	leases        *exchange.Exchange
+	probedReplies probedReplies
+	coverage      recovery.Coverage
+	divergence    divergence.Detector
+	entryAge      entryAge
+	syncLeases    synclease.Guard
 	// leadership is nil unless this replica leads.
 	leadership *leadership
 }
@@ -49,7 +50,7 @@ type raftMember struct {
 // newRaftMember returns the member for the Raft ID on the disk of n.
 func newRaftMember(n *Node) *raftMember {
 	m := &raftMember{node: n, holderIncarnation: n.random.Uint64()}
-	m.RaftID = n.disk.GetMetadata().RaftID
+	m.RaftID, m.probedReplies.probedRoundIDs = n.disk.GetMetadata().RaftID, map[string]uint64{}
 	m.leases, m.syncLeases, m.divergence.RaftID = m.newExchange(), m.newSyncLeases(), m.RaftID
 	n.environment.SetExitNotice(&wire.ExitNotice{Node: n.config.Node, Incarnation: m.holderIncarnation})
 	return m

@@ -269,8 +269,10 @@ func (e processEnvironment) WriteMark(mark []byte, commit model.LogPosition) err
 }
 
 func (e processEnvironment) GetWitnessRunTime() time.Duration { return e.witness.GetRunTime() }
-func (e processEnvironment) ProbeWitness(round uint64)        { e.witness.RequestProbe(round) }
-func (e processEnvironment) WriteLinks(data []byte)           { e.witness.WriteLinks(data) }
+func (e processEnvironment) ProbeWitness(round, sequence uint64) {
+	e.witness.RequestProbe(round, sequence)
+}
+func (e processEnvironment) WriteLinks(data []byte) { e.witness.WriteLinks(data) }
 
 func (e processEnvironment) GetWitnessBoot() clock.WitnessBoot { return e.witness.GetBoot() }
 

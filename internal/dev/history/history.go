@@ -112,11 +112,15 @@ func (h *History) RecordCheck(check *Check) {
 	h.checks.appendRecord(func(buffer []byte) []byte { return appendCheck(buffer, check) })
 }
 
+// maxBaselineLag is the longest freeze of all machines that the guarantees cover with a wider interval.
+const maxBaselineLag = 5 * time.Second
+
 // AllowBaselineLag lets the lower bound of the check with the extent call be lag lower than Options.MaxUncertainty permits.
 // lag is how far injected freezes have left the deciding replica's baseline behind true time. No file stores it.
+// The allowance ends at maxBaselineLag, beyond which the replica must refuse.
 func (h *History) AllowBaselineLag(call Call, lag time.Duration) {
 	if lag > 0 {
-		h.baselineLagByCall[call] = lag
+		h.baselineLagByCall[call] = min(lag, maxBaselineLag)
 	}
 }
 

@@ -408,15 +408,22 @@ func TestRetryAcrossTheUpgradeFromVersion010MayOnlyAddTheRemoval(t *testing.T) {
 func TestBaselineLagWidensOnlyTheLowerBound(t *testing.T) {
 	for _, test := range []struct {
 		earliestOffset, latestOffset Time
+		lag                          time.Duration
 		isLegal                      bool
-	}{{-2 * second, 0, true}, {-3 * second, 0, false}, {0, second, false}} {
+	}{
+		{-2 * second, 0, 2 * time.Second, true},
+		{-3 * second, 0, 2 * time.Second, false},
+		{0, second, 2 * time.Second, false},
+		{-5 * second, 0, time.Minute, true},
+		{-6 * second, 0, time.Minute, false},
+	} {
 		s := newScenario()
 		g := s.addGrant("alice", "docs")
-		s.now += 5 * second
+		s.now += 10 * second
 		check := s.addAnswer(g, allowed)
 		check.Earliest, check.Latest = check.Earliest+test.earliestOffset, check.Latest+test.latestOffset
 		recorded := s.newHistory(Options{})
-		recorded.AllowBaselineLag(check.Call, 2*time.Second)
+		recorded.AllowBaselineLag(check.Call, test.lag)
 		if err := recorded.Verify().Err(); (err == nil) != test.isLegal {
 			t.Errorf("%+v: Verify returned %v", test, err)
 		}

@@ -10,7 +10,6 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	pb "polaris.example/grantd/api/grantdv1"
-	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/replica/witness"
 	"polaris.example/grantd/internal/wire"
 )
@@ -92,11 +91,9 @@ func TestRoundOverrulesNoConfirmerThatIsAhead(t *testing.T) {
 	newScenario(t, getConfirmedOptions(1)).checkAfterThreeFreezesWithAWrongWitness(modeUnary)
 }
 
-// A quorum round probes only the local witness, which is the wrong one.
-func TestKnownIssueOldEvidenceOfTwoFrozenVotersConfirmsTheWrongWitnessOfAThird(t *testing.T) {
-	s := newScenario(t, getConfirmedOptions(1))
-	s.checkAfterThreeFreezesWithAWrongWitness(modeQuorum)
-	testutil.ExpectFailure(t, "does not contain true time", s.takeFailures)
+// The local witness is the wrong one, so the other voters must probe theirs.
+func TestOldEvidenceOfTwoFrozenVotersConfirmsNoWrongWitnessOfAThird(t *testing.T) {
+	newScenario(t, getConfirmedOptions(1)).checkAfterThreeFreezesWithAWrongWitness(modeQuorum)
 }
 
 // checkAfterThreeFreezesWithAWrongWitness sends checks to a1, whose witness is behind by the length of the freeze.

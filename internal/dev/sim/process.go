@@ -36,9 +36,9 @@ type process struct {
 	links      savedLinks
 	exitNotice *wire.ExitNotice
 	nonceCount uint64
-	// probeRound is the latest argument of ProbeWitness. isProbeDue is true until the event that passed it ends.
-	probeRound uint64
-	isProbeDue bool
+	// probeRound and probeSequence are the latest arguments of ProbeWitness. isProbeDue is true until the event that passed them ends.
+	probeRound, probeSequence uint64
+	isProbeDue                bool
 
 	// While paused, events wait in backlog.
 	paused  bool
@@ -134,7 +134,7 @@ func (m *machine) startProcess() {
 	p.runPeriodically(protocol.TickInterval, p.node.Tick)
 	p.runPeriodically(pollInterval, func() {
 		if poll := m.pollWitness(); poll.Observation != nil {
-			poll.Round = p.probeRound
+			poll.Round, poll.Sequence = p.probeRound, p.probeSequence
 			p.node.ObservePoll(poll)
 		}
 	})

@@ -118,14 +118,16 @@ func (m *machine) requestObservation(nonce uint64, center model.Time, uncertaint
 	return poll
 }
 
-func (p *process) ProbeWitness(round uint64) { p.probeRound, p.isProbeDue = round, true }
+func (p *process) ProbeWitness(round, sequence uint64) {
+	p.probeRound, p.probeSequence, p.isProbeDue = round, sequence, true
+}
 
 // deliverProbes answers a probe without delay, like a periodic poll. It draws no random number, so the probes shift no fault of a seed.
 func (p *process) deliverProbes() {
 	for p.isProbeDue && p.isAlive() {
 		p.isProbeDue = false
 		poll := p.requestObservation(p.probeRound, p.cluster.getTrueTime(), witnessUncertainty/4)
-		if poll.Round, poll.IsProbe = p.probeRound, true; poll.Observation != nil {
+		if poll.Round, poll.Sequence, poll.IsProbe = p.probeRound, p.probeSequence, true; poll.Observation != nil {
 			p.node.ObservePoll(poll)
 			p.node.Flush()
 		}

@@ -18,6 +18,8 @@ type Poll struct {
 	Observation        *wire.Observation
 	// Round is the highest lease round that was closed to new calls before the nonce was drawn.
 	Round uint64
+	// Sequence is that of the latest probe that was requested before the nonce was drawn.
+	Sequence uint64
 	// IsProbe is true for an exchange that a lease round requested, and false for a periodic one.
 	IsProbe bool
 }

@@ -186,11 +186,11 @@ func (t *Tracker) ObserveLocal(poll Poll, floor model.Time) {
 	case poll.Observation == nil:
 	case poll.IsProbe:
 		if answer, err := t.config.authenticatePoll(&t.local, poll); err == nil {
-			t.probe.observeAnswer(answer, t.local.latest, poll.Round)
+			t.probe.observeAnswer(answer, t.local.latest, poll)
 		}
 	default:
 		t.local.latest, t.localError = t.admitLocal(poll, floor)
-		t.probe = probe{round: poll.Round}
+		t.probe = probe{round: poll.Round, sequence: poll.Sequence}
 	}
 }
 
@@ -311,7 +311,7 @@ func (t *Tracker) ObserveRemote(node string, signed *wire.Evidence, round uint64
 	origin.updateRetained()
 }
 
-// GetLocalEvidence returns the evidence for a lease reply, or nil unless it is accepted and live.
+// GetLocalEvidence returns the evidence of the local witness, or nil unless it is accepted and live.
 func (t *Tracker) GetLocalEvidence(now Reading) *wire.Evidence {
 	t.inheritBaseline(now)
 	local := t.local.latest.advanceTo(now)

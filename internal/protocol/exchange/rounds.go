@@ -71,6 +71,12 @@ func (e *Exchange) HandleRequest(now time.Duration, from Identity, request *wire
 	}
 }
 
+// FindRound returns the round with the ID roundID, or 0 unless it is a recent round of this holder.
+func (e *Exchange) FindRound(roundID uint64) uint64 {
+	round, _ := e.holder.FindRound(roundID, 0)
+	return round
+}
+
 // HandleReply returns the round of reply and when that was sent, or round 0 unless it is a recent round of this holder.
 func (e *Exchange) HandleReply(now time.Duration, from Identity, reply *wire.LeaseReply) (round uint64, sentAt clock.Reading) {
 	e.HandleProgress(now, from, reply.Progress)

@@ -54,8 +54,9 @@ type Client struct {
 	generation *hostclock.GenerationGuard
 	logger     *slog.Logger
 	counter    atomic.Pointer[counterView]
-	// probeRound is the latest argument of RequestProbe, which also signals probeRequests.
+	// probeRound and probeSequence are the latest arguments of RequestProbe, which also signals probeRequests.
 	probeRound    atomic.Uint64
+	probeSequence atomic.Uint64
 	probeRequests chan struct{}
 
 	// mutex guards the fields below and writes to counter.
@@ -118,9 +119,11 @@ func (c *Client) Attach(ctx context.Context) ([]byte, error) {
 	return slices.Clone(c.mark), nil
 }
 
-// RequestProbe makes Run ask for an observation at once. That and all later ones have at least round as clock.Poll.Round. It never blocks.
-func (c *Client) RequestProbe(round uint64) {
+// RequestProbe makes Run ask for an observation at once, and never blocks. That observation and all later
+// ones have at least round and sequence as clock.Poll.Round and clock.Poll.Sequence.
+func (c *Client) RequestProbe(round, sequence uint64) {
 	c.probeRound.Store(round)
+	c.probeSequence.Store(sequence)
 	select {
 	case c.probeRequests <- struct{}{}:
 	default:
@@ -243,7 +246,7 @@ func (c *Client) pollWitness(ctx context.Context, witness *connection, bootID ui
 	timer := time.NewTimer(PollInterval)
 	defer timer.Stop()
 	for isProbe := false; c.counter.Load().page != nil; { // Only Close detaches the page during this loop.
-		poll := clock.Poll{BootID: bootID, Round: c.probeRound.Load(), IsProbe: isProbe}
+		poll := clock.Poll{BootID: bootID, Round: c.probeRound.Load(), Sequence: c.probeSequence.Load(), IsProbe: isProbe}
 		// The nonce is drawn after the round is read, so that the witness cannot have answered it before that round.
 		poll.Nonce, poll.SentAt = readRandomBytes(nonceLength), c.ReadClocks()
 		response, _, err := witness.sendRequest(&wire.WitnessRequest{Body: &wire.WitnessRequest_Nonce{Nonce: poll.Nonce}})

@@ -138,8 +138,8 @@ func TestProbesCarryTheirRoundAndStarveNoPeriodicPoll(t *testing.T) {
 				t.Fatalf("the poll has the round %d, expected at most %d", poll.Round, round)
 			}
 			round++
-			client.RequestProbe(round)
-			return poll.IsProbe == isProbe && poll.Round > 0
+			client.RequestProbe(round, 2*round)
+			return poll.IsProbe == isProbe && poll.Round > 0 && poll.Sequence > poll.Round
 		})
 	}
 }
