@@ -102,11 +102,12 @@ func TestEveryStepOfThreeOrMoreWitnessesStaysCovered(t *testing.T) {
 
 // On a busy machine, a late answer of the witness and a late reply resemble a short freeze.
 func TestJitterEndsNoCoveredStep(t *testing.T) {
-	for _, step := range []time.Duration{-200 * time.Millisecond, 200 * time.Millisecond} {
-		t.Run(step.String(), func(t *testing.T) {
+	for index, step := range []time.Duration{-200 * time.Millisecond, 200 * time.Millisecond, 200 * time.Millisecond} {
+		hasFastSiteLinks := index == 2
+		t.Run(fmt.Sprint(step, " with fast site links ", hasFastSiteLinks), func(t *testing.T) {
 			t.Parallel()
 			c := newFullCluster(t, voterCount, 0)
-			c.maxPollLatency = 10 * time.Millisecond
+			c.maxPollLatency, c.hasFastSiteLinks = 10*time.Millisecond, hasFastSiteLinks
 			for _, node := range c.nodes[:3] {
 				c.setFault(node, witness.Fault{Offset: step})
 			}

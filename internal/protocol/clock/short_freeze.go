@@ -28,6 +28,8 @@ type sharedBound struct {
 	witnessTime baseline
 	hasJumped   bool
 	jumpedAt    Reading
+	// stepFreeAt is the last answer of the witness at which the replica covered no common step.
+	stepFreeAt Reading
 	// trailedAt is when another voter's bound was last ahead by minFreezeJump, if hasTrailed is true.
 	hasTrailed bool
 	trailedAt  Reading
@@ -43,8 +45,9 @@ func (b *sharedBound) getLatest(now Reading) model.Time {
 func (b *sharedBound) setLatest(latest model.Time, now Reading) { b.latest, b.reading = latest, now }
 
 // mayFollowFreeze reports whether evidence from before a freeze can still be live, and so lower the baseline again.
+// It is false once a common step has lasted, because jitter would otherwise let the drift bound carry the baseline up to that step.
 func (b *sharedBound) mayFollowFreeze(now Reading) bool {
-	return b.hasJumped && now.MaxElapsedSince(b.jumpedAt) < evidence.Lifetime
+	return b.hasJumped && now.MaxElapsedSince(b.jumpedAt) < evidence.Lifetime && now.MaxElapsedSince(b.stepFreeAt) < evidence.Lifetime
 }
 
 // getSharedLatest returns the bound for a lease reply.
@@ -85,9 +88,15 @@ func (t *Tracker) repairShortFreeze(local model.Interval, now Reading) {
 		shared.hasJumped, shared.jumpedAt = true, now
 	}
 	shared.witnessTime = newBaseline(local, now)
+	if !t.commonStep.isStep() {
+		shared.stepFreeAt = now
+	}
+	if shared.latest == 0 {
+		shared.setLatest(min(expected.Latest, local.Latest.Add(offsetMargin)), now)
+	}
 	limit := expected.Latest
 	if shared.mayFollowFreeze(now) {
-		limit = max(limit, local.Latest.Add(t.narrowedWidth+offsetMargin))
+		limit = max(limit, local.Latest.Add(max(t.narrowedWidth, offsetMargin)))
 	}
 	shared.setLatest(min(max(shared.getLatest(now), expected.Earliest), limit), now)
 	if shared.latest > expected.Latest {
