@@ -250,6 +250,9 @@ func TestConfirmerSuppliesTheTimeAfterAShortFreeze(t *testing.T) {
 	s := newScenario(t, getConfirmedOptions(1))
 	leader := s.getLeader()
 	p := leader.process
+	// A periodic entry just before the freeze would delay the write by the interval between two entries.
+	initialIndex, _ := p.disk.LastIndex()
+	s.requireCondition("a periodic entry", func() bool { index, _ := p.disk.LastIndex(); return index > initialIndex })
 	s.network.intercept = func(path link, envelope *wire.Envelope) bool {
 		return path.to == leader.name && envelope.GetLeaseReply() != nil
 	}
