@@ -1,5 +1,5 @@
 /*
- * The return of trust in a voter that may have resumed from a memory image: recovery.Coverage.
+ * The return of trust in a voter that may have resumed from a memory image: recovery.Coverage and recovery.LeaderCoverage.
  *
  * Voter 0 leads term 1, so a log is its length. Any other voter can campaign in term 2. The machine acknowledges and votes,
  * and then resumes from an image that has forgotten both. The leader and the candidates still count those messages.
@@ -33,6 +33,12 @@ byte replyCount, longestReply, leaderReply = NONE;
 #define HAS_LATER_ENTRY (leaderReply != NONE)
 #else
 #define HAS_LATER_ENTRY (APPLIED > leaderReply)
+#endif
+
+#ifdef MUTANT_EARLIER_ACKNOWLEDGEMENTS
+#define HAS_ACKNOWLEDGED(voter) (acknowledged[voter] >= leaderReply)
+#else
+#define HAS_ACKNOWLEDGED(voter) (acknowledged[voter] > leaderReply)
 #endif
 
 inline grantVote(candidate) {
@@ -97,6 +103,14 @@ active [5] proctype Voter() {
 		APPLIED >= longestReply &&
 #endif
 		(HAS_LATER_ENTRY || replyCount == 4) -> trustsMachine[_pid] = true
+	}
+	/* LeaderCoverage: the leader's reply alone, and its report of the acknowledgements of the other voters. */
+	:: d_step {
+		_pid != MACHINE && leaderReply != NONE &&
+#ifndef MUTANT_EARLIER_ACKNOWLEDGEMENTS
+		APPLIED > leaderReply &&
+#endif
+		HAS_ACKNOWLEDGED(0) + HAS_ACKNOWLEDGED(1) + HAS_ACKNOWLEDGED(2) + HAS_ACKNOWLEDGED(3) >= 3 -> trustsMachine[_pid] = true
 	}
 	od
 }

@@ -122,6 +122,7 @@ func (m *raftMember) sendRound(recipients membership.Values) {
 		UnlinkedVoters:           cluster.ListUnlinkedVoters(),
 		OutsideConnectedMajority: !cluster.IsInConnectedMajority(),
 		RelayRaftId:              m.selectRelay(),
+		IgnoresVoter:             n.links.HasUntrustedVoter(),
 	})
 	n.probeWitness()
 }
@@ -138,6 +139,9 @@ func (m *raftMember) handleLeaseRequest(from exchange.Identity, request *wire.Le
 		return
 	}
 	m.attachLogPosition(reply)
+	if request.IgnoresVoter {
+		m.attachAcknowledgements(reply)
+	}
 	m.sendReplyAfterProbe(from, reply)
 }
 
@@ -149,6 +153,7 @@ func (m *raftMember) handleLeaseReply(from exchange.Identity, reply *wire.LeaseR
 	}
 	if n.links.HasUntrustedVoter() {
 		m.coverage.ObserveReply(from.RaftID, round, reply)
+		m.leaderCoverage.ObserveReply(from.RaftID, round, reply)
 	}
 	if leaderID, _ := m.getLeader(); from.RaftID == leaderID {
 		m.entryAge.observeLeaderReply(reply.LastIndex, sentAt, n.summary.Index)

@@ -75,6 +75,15 @@ func (t *linkTable) listIgnoredVoters(cluster election.Cluster) (names []string)
 	return names
 }
 
+// isIgnored reports whether node is a voter whose messages arrive, but do not count. It is false for a voter without a link.
+func (t *linkTable) isIgnored(node string) bool {
+	if !slices.Contains(t.ListVoters(), node) {
+		return false
+	}
+	linkState, _ := t.GetState(node)
+	return linkState == continuity.Connected || t.IsBehind(node)
+}
+
 // isConnecting reports whether the link to a reachable voter has yet to complete its round trips.
 func (t *linkTable) isConnecting(cluster election.Cluster) bool {
 	return slices.ContainsFunc(t.ListVoters(), func(voter string) bool {

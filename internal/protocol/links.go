@@ -6,6 +6,7 @@ import (
 	"polaris.example/grantd/internal/protocol/clock"
 	"polaris.example/grantd/internal/protocol/continuity"
 	"polaris.example/grantd/internal/protocol/lease"
+	"polaris.example/grantd/internal/protocol/membership"
 	"polaris.example/grantd/internal/protocol/peers"
 	"polaris.example/grantd/internal/wire"
 )
@@ -63,6 +64,7 @@ func (m *raftMember) discardRepliesOfImages() {
 		if member.Role != wire.Member_LEARNER && m.node.links.IsBehind(member.Node) {
 			m.leases.DiscardReplies(member.RaftId)
 			m.coverage.DiscardReplies(member.RaftId)
+			m.leaderCoverage.DiscardReplies(member.RaftId)
 		}
 	}
 }
@@ -77,13 +79,28 @@ func (m *raftMember) attachLogPosition(reply *wire.LeaseReply) {
 	}
 }
 
+// attachAcknowledgements gives recovery.LeaderCoverage its input, if this replica leads.
+func (m *raftMember) attachAcknowledgements(reply *wire.LeaseReply) {
+	if !m.isLeader() {
+		return
+	}
+	indexes := m.leadership.consensus.GetAcknowledgedIndexes()
+	for _, member := range m.Membership.Members {
+		if membership.IsGrantor(member) {
+			reply.Acknowledgements = append(reply.Acknowledgements, &wire.AcknowledgedIndex{RaftId: member.RaftId, Index: indexes[member.RaftId]})
+		}
+	}
+}
+
 // restoreTrust trusts the ignored voters that can no longer undo an entry by what they may have forgotten.
 func (m *raftMember) restoreTrust() {
 	if !m.node.links.HasUntrustedVoter() {
 		return
 	}
 	covered := m.coverage.AdvanceRound(m.Membership, m.node.summary.Index)
+	leaderRound := m.leaderCoverage.AdvanceRound(m.Membership, m.node.summary.Index, m.node.links.isIgnored)
 	for _, voter := range m.node.links.ListVoters() {
+		m.node.links.RestoreTrust(voter, leaderRound, forgottenLeaseLifetime)
 		if covered.CoversAll || covered.LeaderID != 0 && voter == m.findNodeName(covered.LeaderID) {
 			m.node.links.RestoreTrust(voter, covered.Round, forgottenLeaseLifetime)
 		} else {

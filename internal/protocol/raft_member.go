@@ -37,12 +37,13 @@ type raftMember struct {
 	accessHistory *check.AccessHistory
 	releasedFloor check.ReleasedFloor
 
-	leases        *exchange.Exchange
-	probedReplies probedReplies
-	coverage      recovery.Coverage
-	divergence    divergence.Detector
-	entryAge      entryAge
-	syncLeases    synclease.Guard
+	leases         *exchange.Exchange
+	probedReplies  probedReplies
+	coverage       recovery.Coverage
+	leaderCoverage recovery.LeaderCoverage
+	divergence     divergence.Detector
+	entryAge       entryAge
+	syncLeases     synclease.Guard
 	// leadership is nil unless this replica leads.
 	leadership *leadership
 }

@@ -23,6 +23,8 @@ const (
 	unreachableCost = 6 * connectivityUnit
 	// outsideMajorityCost is added for each that would, but is in no connected majority.
 	outsideMajorityCost = unreachableCost - connectivityUnit
+	// unlinkedStandbyCost is added for each voter without a vote that could not catch up. Two of them stay below connectivityUnit.
+	unlinkedStandbyCost = 4 * time.Second
 	// ineligibleLeaderCost is the leader cost of a replica that lacks a majority or trails the log.
 	ineligibleLeaderCost = time.Hour
 )
@@ -46,6 +48,7 @@ func (c Cluster) GetLeaderCost(isEligible bool) time.Duration {
 	if !c.IsInConnectedMajority() {
 		cost += outsideMajorityCost
 	}
+	cost += time.Duration(c.countUnlinkedStandbys()) * unlinkedStandbyCost
 	roundTrips := []time.Duration{0}
 	for _, name := range linked {
 		peer := c.Peers.GetPeer(name)
@@ -56,6 +59,22 @@ func (c Cluster) GetLeaderCost(isEligible bool) time.Duration {
 	}
 	slices.Sort(roundTrips)
 	return cost + roundTrips[requiredPeerCount] + roundTrips[len(roundTrips)-1]
+}
+
+// countUnlinkedStandbys returns the number of voters without a vote that have no link with this replica. A stopped one counts at every voter.
+func (c Cluster) countUnlinkedStandbys() (count int) {
+	for _, node := range c.Nodes {
+		if !node.Voter || c.hasVote(node) || node.Name == c.Self {
+			continue
+		}
+		// A learner answers no round, so only its own report shows the link.
+		peer := c.Peers.GetPeer(node.Name)
+		isReported := peer.HasRecentRequest(c.Now) && !slices.Contains(peer.UnlinkedVoters, c.Self)
+		if !isReported && !peers.IsRecent(max(peer.RepliedAt, peer.ProbedAt), c.Now, linkTimeout) {
+			count++
+		}
+	}
+	return count
 }
 
 // HasReportedQuorum reports whether a quorum had confirmed the rounds of peer when it sent its latest leader cost.
