@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/bits"
 	"slices"
+	"strings"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
@@ -41,8 +42,8 @@ func (d Diagnosis) DescribeService() (lines []string) {
 	return lines
 }
 
-// countToleratedFailures sets ToleratedFailureCount. The cluster serves while some voter that is ready has a quorum of
-// usable voters. In a partial partition it matters which voters fail, so the count is that of the worst combination.
+// countToleratedFailures sets ToleratedFailureCount. The cluster serves while some voter that is ready has a quorum of votes
+// and three witnesses. In a partial partition it matters which voters fail, so the count is that of the worst combination.
 func (s *diagnosisState) countToleratedFailures() {
 	readyIndex := slices.IndexFunc(s.statuses, (*pb.GetStatusResponse).GetReady)
 	if readyIndex < 0 {
@@ -53,20 +54,24 @@ func (s *diagnosisState) countToleratedFailures() {
 		voters = s.Membership.Voters
 	}
 	faults := model.FaultModel{VoterCount: len(voters)}
-	usableByVoter := make([]voterSet, len(voters))
+	votesByVoter, witnessesByVoter := make([]voterSet, len(voters)), make([]voterSet, len(voters))
 	for index, voter := range voters {
 		for peerIndex, peer := range voters {
-			if s.canUseVoter(s.findStatus(voter), peer) {
-				usableByVoter[index] |= 1 << peerIndex
+			if s.canUseVote(s.findStatus(voter), peer) {
+				votesByVoter[index] |= 1 << peerIndex
+			}
+			if s.canUseWitness(s.findStatus(voter), peer) {
+				witnessesByVoter[index] |= 1 << peerIndex
 			}
 		}
 	}
 	toleratedCount := faults.GetMaxMissingCount()
 	for failed := range voterSet(1) << len(voters) {
 		isServing := false
-		for index, usable := range usableByVoter {
-			remaining := usable &^ failed
-			isServing = isServing || remaining&(1<<index) != 0 && faults.IsQuorum(remaining.countVoters())
+		for index := range voters {
+			votes, witnesses := votesByVoter[index]&^failed, witnessesByVoter[index]&^failed
+			hasClock := witnesses.countVoters() >= model.MinAgreeingVoterCount
+			isServing = isServing || votes&(1<<index) != 0 && faults.IsQuorum(votes.countVoters()) && hasClock
 		}
 		if !isServing {
 			toleratedCount = min(toleratedCount, failed.countVoters()-1)
@@ -77,20 +82,25 @@ func (s *diagnosisState) countToleratedFailures() {
 	}
 }
 
-// canUseVoter reports whether the author of status serves, and voter can give it votes, acknowledgements and clock evidence.
-func (s *diagnosisState) canUseVoter(status *pb.GetStatusResponse, voter string) bool {
-	peer, own := findPeer(status, voter), s.findStatus(voter)
-	switch {
-	case !status.GetReady() || !peer.GetReachable() || peer.GetRepliesMissing() || s.hasCode(voter, "disk_stalled", "log_stalled"):
-		return false
-	case own.GetReady():
-		return true
-	case own != nil && !s.hasCode(voter, "partition"):
-		return false
-	default:
-		// A voter that lacks a quorum of its own still completes that of a node that reaches it.
-		return peer.GetInterval() != nil && !isTooUncertain(status, peer) && !AreDisjoint(peer.GetInterval(), status.GetInterval())
-	}
+// isAnswering reports whether the author of status serves, and voter answers its lease rounds.
+func isAnswering(status *pb.GetStatusResponse, voter string) bool {
+	peer := findPeer(status, voter)
+	return status.GetReady() && peer.GetReachable() && !peer.GetRepliesMissing()
+}
+
+// canUseVote reports whether voter can give the author of status votes and acknowledgements.
+// A voter that lacks a clock or a quorum of its own still completes the quorum of a node that reaches it.
+func (s *diagnosisState) canUseVote(status *pb.GetStatusResponse, voter string) bool {
+	own := s.findStatus(voter)
+	canVote := own == nil || own.GetReady() || s.hasCode(voter, "partition") || strings.HasPrefix(own.GetError().GetReason(), "CLOCK_")
+	return canVote && isAnswering(status, voter) && !s.hasCode(voter, "disk_stalled", "log_stalled")
+}
+
+// canUseWitness reports whether voter can give the author of status clock evidence.
+func (s *diagnosisState) canUseWitness(status *pb.GetStatusResponse, voter string) bool {
+	peer := findPeer(status, voter)
+	hasEvidence := peer.GetInterval() != nil && !isTooUncertain(status, peer) && !AreDisjoint(peer.GetInterval(), status.GetInterval())
+	return isAnswering(status, voter) && (s.findStatus(voter).GetReady() || hasEvidence)
 }
 
 func listVoters(status *pb.GetStatusResponse) (names []string) {

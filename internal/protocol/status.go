@@ -113,10 +113,25 @@ func getMembershipStatus(n *Node) *pb.MembershipStatus {
 		}
 		return peer.RaftID == voter.RaftId && peer.HasRoundTrip(n.tick)
 	})
+	spareCount = min(spareCount, n.countUsableWitnesses(sets[0].Nodes)-model.MinAgreeingVoterCount)
 	return &pb.MembershipStatus{
 		Index: current.Index, Voters: sets[0].Nodes, QuorumSize: uint32(model.FaultModel{VoterCount: len(sets[0].Nodes)}.GetQuorumSize()),
 		StandbyVoters: membership.ListStandbyNodes(current), Changing: membership.IsJoint(current), ToleratedFailureCount: int32(spareCount),
 	}
+}
+
+// countUsableWitnesses returns how many of voters have live evidence that is precise enough, and agrees with the decision interval, if any.
+func (n *Node) countUsableWitnesses(voters []string) (count int) {
+	now := n.environment.ReadClocks()
+	decided, failure := n.GetView().Estimate.GetInterval(now, 0, n.summary.Floor)
+	for _, voter := range voters {
+		interval, isLive := n.clocks.tracker.GetNodeInterval(voter, now)
+		isPrecise := interval.GetWidth() <= cmp.Or(n.config.MaxUncertainty, clock.DefaultMaxUncertainty)
+		if isLive && isPrecise && (failure != nil || interval.Overlaps(decided)) {
+			count++
+		}
+	}
+	return count
 }
 
 // getLastLogFloor returns the floor after the last entry of the log, or of its readable part.

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"polaris.example/grantd/internal/replica/witness"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -101,6 +102,21 @@ func TestExpansionWaitsUntilTheStandbyHasAppliedItsBacklog(t *testing.T) {
 	standby.process.grantApplyDuration = grantApplyDuration
 	s.runFor(2*grantCount*grantApplyDuration + time.Second)
 	s.requireReady(standby)
+}
+
+func TestFaultyWitnessesLowerTheToleratedFailuresInTheStatus(t *testing.T) {
+	for _, fault := range []witness.Fault{{Mode: witness.ModeSilent}, {Offset: time.Minute}, {Offset: time.Second}} {
+		s := newScenario(t, newSixVoterOptions(1))
+		leader := s.getLeader()
+		for index, expected := range []int32{2, 1} {
+			s.getOthers(leader)[index].setWitnessFault(fault)
+			s.runFor(2 * time.Second)
+			s.expectToleratedFailures(leader, expected)
+		}
+		s.getOthers(leader)[2].setWitnessFault(witness.Fault{Mode: witness.ModeSilent})
+		s.runFor(2 * time.Second)
+		s.expectToleratedFailures(leader, 0)
+	}
 }
 
 func TestHungDisksCountAsFailedVotersInTheStatus(t *testing.T) {

@@ -43,6 +43,8 @@ type Asker struct {
 	hasJoinedCalls bool
 	nextProbeAt    time.Duration
 	result         Result
+	// flushedAt is the argument of the last Flush.
+	flushedAt time.Duration
 }
 
 // NewAsker returns an Asker without confirmers for a replica in zone. confirmerCount must be positive.
@@ -112,6 +114,7 @@ func (a *Asker) selectConfirmers(isSuitable func(*Confirmer) bool) []*Confirmer 
 
 // Flush sends the requests that are due. It returns what the waiting calls may assume, and when it must be called again.
 func (a *Asker) Flush(now time.Duration) (result Result, nextFlushAt time.Duration) {
+	a.flushedAt = now
 	for _, c := range a.confirmers {
 		if deadline, hasDeadline := c.getDeadline(); hasDeadline && now >= deadline {
 			c.state = pb.ConfirmerStatus_UNREACHABLE
@@ -150,11 +153,12 @@ func (a *Asker) Flush(now time.Duration) (result Result, nextFlushAt time.Durati
 
 // DescribeConfirmers completes the elements of status.Confirmers that are connected, and counts the live zones.
 func (a *Asker) DescribeConfirmers(status *pb.ProofStatus) {
-	status.LiveConfirmerCount = uint32(len(a.selectConfirmers((*Confirmer).isLive)))
+	isReportedLive := func(c *Confirmer) bool { return c.getReportedState(a.flushedAt) == pb.ConfirmerStatus_LIVE }
+	status.LiveConfirmerCount = uint32(len(a.selectConfirmers(isReportedLive)))
 	for _, described := range status.GetConfirmers() {
 		if position := slices.IndexFunc(a.confirmers, func(c *Confirmer) bool { return c.Node == described.GetNode() }); position >= 0 {
 			c := a.confirmers[position]
-			if described.Zone, described.State = c.Zone, c.state; c.roundTrip > 0 {
+			if described.Zone, described.State = c.Zone, c.getReportedState(a.flushedAt); c.roundTrip > 0 {
 				described.RoundTrip = durationpb.New(c.roundTrip)
 			}
 		}

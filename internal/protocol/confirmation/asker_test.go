@@ -210,3 +210,20 @@ func TestCallOnASlowNetworkWaitsForNoFurtherEventToBeSent(t *testing.T) {
 	f.advanceTime(dueAt - f.now)
 	testutil.RequireEqual(t, "requests in flight", f.countRequests(0), 2)
 }
+
+func TestStatusReportsAConfirmerAsUnreachableOnlyAfterSeveralProbes(t *testing.T) {
+	f := newFixture(1, "x")
+	status := &pb.ProofStatus{Confirmers: []*pb.ConfirmerStatus{{Node: "node0"}}}
+	f.addCall()
+	f.advanceTime(maxTimeout)
+	f.DescribeConfirmers(status)
+	testutil.RequireEqual(t, "confirmers for calls", f.result.HasConfirmers, false)
+	testutil.RequireEqual(t, "state after one late reply", status.Confirmers[0].State, pb.ConfirmerStatus_LIVE)
+	testutil.RequireEqual(t, "live confirmers after one late reply", status.LiveConfirmerCount, 1)
+	for range 3 {
+		f.advanceTime(ProbeInterval)
+	}
+	f.DescribeConfirmers(status)
+	testutil.RequireEqual(t, "state after three probes", status.Confirmers[0].State, pb.ConfirmerStatus_UNREACHABLE)
+	testutil.RequireEqual(t, "live confirmers after three probes", status.LiveConfirmerCount, 0)
+}

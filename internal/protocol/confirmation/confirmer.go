@@ -16,6 +16,8 @@ const (
 	roundTripWeight = 8
 	// maxPendingCount bounds the unanswered requests that are remembered for one confirmer.
 	maxPendingCount = 64
+	// unreachableTimeout spans three probes, so that the status reports no confirmer as unreachable for one late reply.
+	unreachableTimeout = 3*ProbeInterval + maxTimeout
 )
 
 // request is one round, as sent to one confirmer.
@@ -37,9 +39,19 @@ type Confirmer struct {
 	reply         Reply
 	answeredRound uint64
 	roundTrip     time.Duration
+	// liveUntil is unreachableTimeout after the last confirmation that arrived in time, or 0.
+	liveUntil time.Duration
 }
 
 func (c *Confirmer) isLive() bool { return c.state == pb.ConfirmerStatus_LIVE }
+
+// getReportedState returns state for the status, in which a confirmer stays live during a few late replies.
+func (c *Confirmer) getReportedState(now time.Duration) pb.ConfirmerStatus_State {
+	if c.state == pb.ConfirmerStatus_UNREACHABLE && now < c.liveUntil {
+		return pb.ConfirmerStatus_LIVE
+	}
+	return c.state
+}
 
 // isEligible reports whether the zone of c lets its replies count.
 func (c *Confirmer) isEligible() bool {
@@ -78,11 +90,13 @@ func (c *Confirmer) observeReply(now time.Duration, nonce uint64, reply Reply) {
 	switch {
 	case !c.isEligible():
 	case reply.IsRefusal():
-		c.state = pb.ConfirmerStatus_REFUSING
+		c.state, c.liveUntil = pb.ConfirmerStatus_REFUSING, 0
 	default:
 		c.reply, c.answeredRound, c.state = reply, answered.round, pb.ConfirmerStatus_LIVE
 		if elapsed >= maxTimeout {
 			c.state = pb.ConfirmerStatus_UNREACHABLE
+		} else {
+			c.liveUntil = now + unreachableTimeout
 		}
 	}
 }
