@@ -2307,7 +2307,7 @@ type MembershipStatus struct {
 	StandbyVoters []string `protobuf:"bytes,4,rep,name=standby_voters,json=standbyVoters,proto3" json:"standby_voters,omitempty"`
 	// A rejoin, reduction, expansion or promotion is in progress.
 	Changing bool `protobuf:"varint,5,opt,name=changing,proto3" json:"changing,omitempty"`
-	// How many more of the voters that answer this replica may fail at once without an outage. Negative without a quorum.
+	// How many more of the voters that answer this replica may fail at once without an outage. Negative without a quorum or three witnesses.
 	// A voter that has applied none of the waiting entries for 5 s, as with a hung disk, counts as failed.
 	ToleratedFailureCount int32 `protobuf:"varint,6,opt,name=tolerated_failure_count,json=toleratedFailureCount,proto3" json:"tolerated_failure_count,omitempty"`
 	unknownFields         protoimpl.UnknownFields

@@ -61,7 +61,7 @@ func (m *raftMember) sendReplyAfterProbe(holder exchange.Identity, reply *wire.L
 
 // sendProbedReplies must be called after each answer of the witness.
 func (m *raftMember) sendProbedReplies() {
-	replies, sequence := &m.probedReplies, m.node.clocks.tracker.GetProbeSequence()
+	replies, sequence := &m.probedReplies, m.node.clocks.probedSequence
 	count := 0
 	for ; count < len(replies.requests) && replies.requests[count].sequence <= sequence; count++ {
 		request := &replies.requests[count]

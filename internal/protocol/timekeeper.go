@@ -29,6 +29,8 @@ type timekeeper struct {
 	timeBounds atomic.Pointer[model.TimeBounds]
 
 	witnessBootID uint64
+	// probedSequence is the latest probe that the local evidence postdates.
+	probedSequence uint64
 	// polledAt is the tick of the local witness's last answer.
 	polledAt clock.Ticks
 	// hasFrozen is true once the voters have shown a freeze that Config.MayFreeze denies.
@@ -73,13 +75,13 @@ func (k *timekeeper) observePoll(poll clock.Poll, tick clock.Ticks, sentRound ui
 	if !k.links.HasUnexplainedStep() {
 		k.tracker.AdoptReplacement()
 	}
-	k.tracker.ObserveLocal(poll, k.floor)
+	k.probedSequence = k.tracker.ObserveLocal(poll, k.floor)
 	k.updateWitnessAhead(sentRound)
 	k.estimate = nil
 }
 
 func (k *timekeeper) observeProbe(poll clock.Poll) {
-	k.tracker.ObserveLocal(poll, k.floor)
+	k.probedSequence = k.tracker.ObserveLocal(poll, k.floor)
 	k.estimate = nil
 }
 

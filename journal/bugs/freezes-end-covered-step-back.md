@@ -1,10 +1,13 @@
-# Open: during a covered step back, freezes in turn make checks allow an expired grant
+# During a covered step back, freezes in turn made checks allow an expired grant
 
 - **Found by** a model that tested the fixes of the clocks for version 0.6.0. Version 0.5.0 has the bug too.
-- **Symptom.** All witnesses step back by 1.5 s, and the intervals cover both times. Three of five machines then freeze for 1 s, one at a time. Checks allow a grant 0.9 s after its expiry, also with `CONSISTENCY_QUORUM`.
-  Many freezes of 20 ms on all machines do the same. After one or two long freezes, a frozen node can refuse with `CLOCK_UNCERTAIN` instead.
-- **Cause.** A freeze moves a baseline back, toward the stepped witness. `followVoters` moves a baseline only toward the local witness, so it ignores the baselines that are wholly ahead and prove the freeze.
-  Once three baselines lag, no upper bound reaches true time. [Short freezes](short-freezes-accumulate.md) leave no baseline wholly ahead at all.
-- **Not tried yet.** Move to a baseline that is wholly ahead even away from the witness, if `checkStep` admits the witness from there. One voter with two fast timebases could then move every baseline away from correct witnesses,
-  so that change needs its own analysis and fault tests. It would not cover short freezes.
-- **Test.** `TestKnownIssueFreezesInTurnEndTheCoverOfABackwardStep` is expected to fail.
+- **Symptom.** All witnesses stepped back by 1.5 s, and the intervals covered both times. Three of five machines then froze for 1 s, one at a time. Checks allowed a grant 0.9 s after its expiry, also with `CONSISTENCY_QUORUM`.
+  Many freezes of 20 ms on all machines did the same. After one or two long freezes, a frozen node could refuse with `CLOCK_UNCERTAIN` instead.
+- **Cause.** A freeze moves a baseline back, toward the stepped witness. `followVoters` moved a baseline only toward the local witness, and short freezes leave no baseline wholly ahead at all.
+- **Fix.** A replica measures the step at each poll, and once two other voters report one, it keeps its upper bound that far ahead of its witness (`backward_step.go`). The size travels with the baseline, and is saved with it.
+  Only a large jump of the witness reduces it, after 1 s, and two voters whose witnesses agree without that jump restore it. A baseline now also moves away from the witness, to a voter's baseline that the step explains, or to those of three voters.
+- **What failed first.** Measuring the step only in valid estimates missed the time in which the witnesses are below the floor. Relying on a baseline that is wholly ahead to refute a jump failed after repeated moves, which each lose a transit time.
+  Three voters that froze together moved a running voter's baseline back, so no baseline moves back during the step.
+- **Cost.** A slewed correction looks like many short freezes, so it ends the cover only with `accept-time`. Until then, checks up to the size of the step before an expiry are uncertain. `Baseline` has a new field, which earlier versions ignore.
+- **Remains.** Three voters that freeze together for about the size of the step, and then hear no other voter for over 1 s, see the same as a correction while a site is down.
+- **Tests.** `TestFreezesInTurnEndNoCoverOfABackwardStep`, `TestFreezeAcrossABackwardStepIsRepaired`, `TestCorrectionEndsTheCoverOfABackwardStep`, `TestNewProcessRetainsABackwardStep`, and three mutants.

@@ -11,3 +11,5 @@
   The manual now says that `max_clock_uncertainty` does not count a covered step, and names `accept-time` as the remedy. Starting more rebooted voters does not help once three baselines lag.
 - **Rejected.** Refusing every check in both runs, although three voters are healthy. The wide interval gives no wrong answer.
 - **Tests.** `TestFreezeOfTheLastVoterWithABaselineWidensIntervalsByItsDuration`, `TestAcceptedTimeEndsTheLagOfThreeFreezesAndTwoReboots`, `TestReplyOfAVoterThatNeverFrozeEndsTheLag` and `TestBaselineLagWidensOnlyTheLowerBound`.
+
+The allowance for a lagging baseline ends at 5 s, the longest freeze that the guarantees cover with a wider interval. `TestBaselineLagWidensOnlyTheLowerBound` requires that.

@@ -8,5 +8,8 @@
   Checks, reads, sessions, writes and the anchors of callers all take their round from `Estimate.GetRound`. A confirmation that begins after the replica's interval ends refuses a check, leaves a read without a clock, and raises an entry's upper bound.
 - **Cost.** One signature in the witness and one verification in the replica for each round, of which there are 20 to 270 a second. Probes are not forwarded, because every other replica would have to verify each.
   While a witness is silent, calls that need a round wait for it, and are refused after at most 1 s. That first stalled the writes of a leader with a dead witness for 1.6 s in the simulator, so such a leader now counts as clockless after 250 ms.
-- **Remains.** If the local witness is itself behind by the length of the freeze, the old observations of two other frozen voters confirm it. Closing that needs a new observation in every reply, and so three more verifications for each round. `TestKnownIssueOldEvidenceOfTwoFrozenVotersConfirmsTheWrongWitnessOfAThird` shows it.
+- **Second fix.** If the local witness was itself behind by the length of the freeze, the old observations of two other frozen voters still confirmed it. A voter now probes its own witness before each lease reply (`probed_replies.go`).
+  After at most two ticks it replies anyway, and names the earlier round that its evidence postdates. Replies of earlier versions count as before.
+  That costs each reply one exchange with the witness, and a voter one more signature and verification for each round of another node, unless several share a probe. It was not benchmarked.
+  `TestOldEvidenceOfTwoFrozenVotersConfirmsNoWrongWitnessOfAThird` shows it, with a mutant.
 - **Tests.** `TestRoundAfterAnyNumberOfFreezesProvesTrueTime`, `TestThreeFreezesHideNoExpiry`, `TestRoundOverrulesNoConfirmerThatIsAhead` and `TestDeadWitnessOfTheLeaderStallsWritesForAtMostASecond`, the last three with mutants.

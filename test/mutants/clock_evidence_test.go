@@ -3,9 +3,11 @@
 package mutants
 
 const (
-	estimateFile    = "protocol/clock/estimate.go"
-	coveredStepFile = "protocol/clock/covered_step.go"
-	splitStepFile   = "protocol/clock/split_step.go"
+	estimateFile     = "protocol/clock/estimate.go"
+	coveredStepFile  = "protocol/clock/covered_step.go"
+	backwardStepFile = "protocol/clock/backward_step.go"
+	shortFreezeFile  = "protocol/clock/short_freeze.go"
+	splitStepFile    = "protocol/clock/split_step.go"
 
 	tooFewVotersServe = `voters serve after`
 )
@@ -76,5 +78,46 @@ var manyClockFaultMutants = []mutant{
 		edits:           []edit{{"protocol/clock/saved_baseline.go", "suspected != nil", "false"}},
 		scenario:        "TestWitnessesRefuteAFeignedFreezeAfterARestart",
 		expectedFailure: `freeze_detected of c1 is true`,
+	},
+	{
+		name:            "the size of a step back is not retained",
+		edits:           []edit{{backwardStepFile, "!s.isCommon || size == 0", "true || size == 0"}},
+		scenario:        "TestFreezesInTurnEndNoCoverOfABackwardStep",
+		testPackage:     "protocol/clock",
+		expectedFailure: `does not contain true time`,
+	},
+	{
+		name:            "no voter refutes a correction",
+		edits:           []edit{{backwardStepFile, "if s.isCorrectionRefuted(local, voters, now)", "if false"}},
+		scenario:        "TestFreezesInTurnEndNoCoverOfABackwardStep",
+		testPackage:     "protocol/clock",
+		expectedFailure: `does not contain true time`,
+	},
+	{
+		name:            "no baseline moves away from a stepped witness",
+		edits:           []edit{{backwardStepFile, "ahead.addInterval(other)", ""}},
+		scenario:        "TestFreezeAcrossABackwardStepIsRepaired",
+		testPackage:     "protocol/clock",
+		expectedFailure: `GetInterval fails|does not contain true time`,
+	},
+	{
+		name:            "a short freeze is not repaired",
+		edits:           []edit{{shortFreezeFile, "b.latest > expected.Latest", "false"}},
+		scenario:        "TestVotersOfOneSiteRepairShortFreezes",
+		testPackage:     "protocol/clock",
+		expectedFailure: `wide, expected at most`,
+	},
+	{
+		name:            "the shared bound follows the faster timebase",
+		edits:           []edit{{shortFreezeFile, "min(now.getElapsed", "max(now.getElapsed"}},
+		scenario:        "TestSharedBoundFollowsNoSmallSteps",
+		testPackage:     "protocol/clock",
+		expectedFailure: `ahead of true time`,
+	},
+	{
+		name:            "a reply without a probe proves its round",
+		edits:           []edit{{"protocol/probed_replies.go", "reply.EvidenceRound == nil", "true"}},
+		scenario:        "TestOldEvidenceOfTwoFrozenVotersConfirmsNoWrongWitnessOfAThird",
+		expectedFailure: `does not contain true time`,
 	},
 }

@@ -123,4 +123,23 @@ var sixVoterMutants = []mutant{
 		scenario:        "TestRepliesOfSixVotersRequireTheirMembership",
 		expectedFailure: `below its membership's index`,
 	},
+	{
+		name:            "the leader restores no trust",
+		edits:           []edit{{"protocol/leases.go", "if request.IgnoresVoter", "if false"}},
+		scenario:        "TestRebootsBesideABrokenSiteLinkStopNoVoter",
+		expectedFailure: `is not ready`,
+	},
+	{
+		name:            "an ignored voter helps to restore its own trust",
+		edits:           []edit{{"protocol/recovery/leader_coverage.go", "!isIgnored(member.Node)", "true"}},
+		scenario:        "TestLeaderCoverageNeedsALaterEntryAtAMajorityWithoutTheIgnoredVoter",
+		testPackage:     "protocol/recovery",
+		expectedFailure: `the covered round is`,
+	},
+	{
+		name:            "leader cost ignores the standbys",
+		edits:           []edit{{"protocol/election/cost.go", "unlinkedStandbyCost = 4", "unlinkedStandbyCost = 0"}},
+		scenario:        "TestStandbysWithoutALinkToTheLeaderReturn",
+		expectedFailure: `is not ready`,
+	},
 }

@@ -1,6 +1,7 @@
 package clock
 
 import (
+	"iter"
 	"time"
 
 	"polaris.example/grantd/internal/model"
@@ -89,63 +90,80 @@ func (s *backwardStep) explainsLead(earliest model.Time, witnessed model.Interva
 	return s.isCommon && size > 0 && earliest <= witnessed.Latest.Add(size+s.width)
 }
 
-// updateBackwardStep takes an answer of the local witness that is within the step limits.
-func (t *Tracker) updateBackwardStep(local model.Interval, now Reading) {
-	if !t.baseline.isSet {
-		return
-	}
-	step, expected := &t.backwardStep, t.baseline.getInterval(now)
-	step.subtractCorrection(local, expected.GetWidth(), now)
-	if t.isCorrectionRefuted(local, now) {
-		step.size = step.previousSize
+// observeAnswer takes an answer of the local witness that is within the step limits of the baseline expected.
+// narrowedWidth is the width that the baseline had when the witnesses last agreed with it.
+func (s *backwardStep) observeAnswer(local, expected model.Interval, narrowedWidth time.Duration, voters sourceList, now Reading) {
+	s.subtractCorrection(local, expected.GetWidth(), now)
+	if s.isCorrectionRefuted(local, voters, now) {
+		s.size = s.previousSize
 	}
 	size := min(expected.Earliest.Sub(local.Latest), maxBackwardStep)
-	if !step.isCommon || step.getRecentSize(behindLifetime, now) == 0 || size <= 0 && step.size > 0 && t.haveVotersEndedBackwardStep(now) {
-		*step = backwardStep{}
+	if !s.isCommon || s.getRecentSize(behindLifetime, now) == 0 || size <= 0 && s.size > 0 && voters.haveEndedBackwardStep(now) {
+		*s = backwardStep{}
 	}
-	if width := min(t.narrowedWidth, maxAdoptedWidth); size > width {
-		step.size, step.width = max(step.size, size), max(step.width, width)
+	if width := min(narrowedWidth, maxAdoptedWidth); size > width {
+		s.size, s.width = max(s.size, size), max(s.width, width)
 	}
-	step.witnessTime = newBaseline(local, now)
-	t.confirmBackwardStep(now)
+	s.witnessTime = newBaseline(local, now)
+	s.updateCommon(voters, now)
 }
 
 // isCorrectionRefuted reports whether two other voters' witnesses agree with local without having had the recent correction.
-func (t *Tracker) isCorrectionRefuted(local model.Interval, now Reading) bool {
-	step := &t.backwardStep
+func (s *backwardStep) isCorrectionRefuted(local model.Interval, voters sourceList, now Reading) bool {
 	lacksCorrection := func(voter *source) bool {
-		return voter.baseline.isRecent(now) && voter.hasLiveTimeIn(local, now) && voter.backwardStep.size > (step.size+step.previousSize)/2
+		return voter.baseline.isRecent(now) && voter.hasLiveTimeIn(local, now) && voter.backwardStep.size > (s.size+s.previousSize)/2
 	}
-	return step.getRecentSize(behindLifetime, now) > step.size && t.countVoters(lacksCorrection) >= narrowingVoterCount
+	return s.getRecentSize(behindLifetime, now) > s.size && voters.countVoters(lacksCorrection) >= narrowingVoterCount
 }
 
-// confirmBackwardStep makes the step common if two other voters report one.
-func (t *Tracker) confirmBackwardStep(now Reading) {
-	if step := &t.backwardStep; step.size > 0 && !step.isCommon {
-		step.isCommon = t.countVoters(func(voter *source) bool {
-			return voter.baseline.isRecent(now) && voter.backwardStep.size > 0
-		}) >= narrowingVoterCount
+// updateCommon makes the step common if two other voters report one.
+func (s *backwardStep) updateCommon(voters sourceList, now Reading) {
+	if s.size > 0 && !s.isCommon {
+		hasStep := func(voter *source) bool { return voter.baseline.isRecent(now) && voter.backwardStep.size > 0 }
+		s.isCommon = voters.countVoters(hasStep) >= narrowingVoterCount
 	}
 }
 
-// haveVotersEndedBackwardStep reports whether the other voters have seen a correction or an acceptance that this replica has missed.
-func (t *Tracker) haveVotersEndedBackwardStep(now Reading) bool {
+// haveEndedBackwardStep reports whether the voters have seen a correction or an acceptance, which this replica can have missed.
+func (l sourceList) haveEndedBackwardStep(now Reading) bool {
 	isRecent := func(voter *source) bool { return voter.baseline.isRecent(now) && !voter.isProvisional }
-	endedCount := t.countVoters(func(voter *source) bool { return isRecent(voter) && voter.backwardStep.previousSize == 0 })
-	return endedCount >= quorumSize || endedCount >= narrowingVoterCount && endedCount == t.countVoters(isRecent)
+	endedCount := l.countVoters(func(voter *source) bool { return isRecent(voter) && voter.backwardStep.previousSize == 0 })
+	return endedCount >= quorumSize || endedCount >= narrowingVoterCount && endedCount == l.countVoters(isRecent)
 }
 
-// adoptBackwardStep takes the largest common step of the other voters, when the baseline is replaced by theirs.
+// adoptLargestStep takes the largest common step of the other voters, when the baseline is replaced by theirs.
 // That follows a reboot or a freeze, so this replica can have missed a correction, and the witness's next jump is none.
-func (t *Tracker) adoptBackwardStep(now Reading) {
-	step := &t.backwardStep
-	if step.witnessTime = (baseline{}); step.size > 0 {
-		step.reduceSize(step.size, now)
+func (s *backwardStep) adoptLargestStep(voters sourceList, now Reading) {
+	if s.witnessTime = (baseline{}); s.size > 0 {
+		s.reduceSize(s.size, now)
 	}
-	for index := range t.remotes {
-		voter := &t.remotes[index]
-		if other := &voter.backwardStep; voter.baseline.isRecent(now) && other.isCommon && other.size > step.size {
-			step.size, step.width, step.isCommon = other.size, max(step.width, other.width), true
+	for index := range voters {
+		if other := &voters[index].backwardStep; voters[index].baseline.isRecent(now) && other.isCommon && other.size > s.size {
+			s.size, s.width, s.isCommon = other.size, max(s.width, other.width), true
 		}
 	}
+}
+
+// findBaselineAhead returns the end of another voter's baseline that repairs a freeze during a step back of the witnesses, or an unset one.
+// That is a move away from witnessed. A voter whose two timebases are fast must not cause it, so the replica
+// must have seen the step itself, or quorumSize of the baselines others must be ahead of expected.
+func (s *backwardStep) findBaselineAhead(others iter.Seq[model.Interval], expected, witnessed model.Interval, now Reading) baseline {
+	var ahead quorumBounds
+	var target model.Interval
+	for other := range others {
+		if other.Earliest <= max(expected.Latest, witnessed.Latest) {
+			continue
+		}
+		ahead.addInterval(other)
+		if other.Earliest > target.Earliest && s.explainsLead(other.Earliest, witnessed, now) {
+			target = other
+		}
+	}
+	if quorum, hasQuorum := ahead.getInterval(); hasQuorum && target.Earliest == 0 {
+		target = quorum
+	}
+	if target = getFacingEnd(target, expected); target.Earliest <= expected.Latest || checkStep(witnessed, target) != nil {
+		return baseline{}
+	}
+	return newBaseline(target, now)
 }

@@ -128,7 +128,7 @@ func (t *Tracker) GetBaseline(now Reading) *wire.Baseline {
 	}
 	message := encodeBaseline(t.baseline.getInterval(now))
 	message.Provisional, message.BackwardStep = t.local.isProvisional, t.backwardStep.encodeStep(now)
-	message.SharedLatestUnixNanos = int64(t.getSharedLatest(now))
+	message.SharedLatestUnixNanos = int64(t.sharedBound.getSentLatest(t.baseline, now))
 	return message
 }
 

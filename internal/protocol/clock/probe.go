@@ -37,9 +37,6 @@ func (p *probe) coverAnswer(local model.Interval, now Reading) model.Interval {
 	return local
 }
 
-// GetProbeSequence returns the latest Poll.Sequence that the result of GetProbedEvidence postdates.
-func (t *Tracker) GetProbeSequence() uint64 { return t.probe.sequence }
-
 // GetProbedEvidence returns GetLocalEvidence for a lease reply. Its age reaches the upper bound of the latest probe.
 func (t *Tracker) GetProbedEvidence(now Reading) *wire.Evidence {
 	signed := t.GetLocalEvidence(now)

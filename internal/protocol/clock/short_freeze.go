@@ -50,56 +50,52 @@ func (b *sharedBound) mayFollowFreeze(now Reading) bool {
 	return b.hasJumped && now.MaxElapsedSince(b.jumpedAt) < evidence.Lifetime && now.MaxElapsedSince(b.stepFreeAt) < evidence.Lifetime
 }
 
-// getSharedLatest returns the bound for a lease reply.
-func (t *Tracker) getSharedLatest(now Reading) model.Time {
-	latest := t.sharedBound.getLatest(now)
-	if t.sharedBound.mayFollowFreeze(now) {
-		return latest
+// getSentLatest returns the bound for a message with the baseline own.
+func (b *sharedBound) getSentLatest(own baseline, now Reading) model.Time {
+	if b.mayFollowFreeze(now) {
+		return b.getLatest(now)
 	}
-	return min(latest, t.baseline.getInterval(now).Latest)
+	return min(b.getLatest(now), own.getInterval(now).Latest)
 }
 
-// observeSharedLatest takes the bound in a reply or a heartbeat of origin. followVoters repairs a longer freeze.
-func (t *Tracker) observeSharedLatest(origin *source, message *wire.Baseline, now Reading) {
-	shared, latest := &t.sharedBound, model.Time(message.GetSharedLatestUnixNanos())
-	isNear := origin.minRoundTrip > 0 && origin.minRoundTrip <= maxSharingRoundTrip
-	if !isNear || latest == 0 || !t.baseline.isSet || !decodeBaseline(message).Overlaps(t.baseline.getInterval(now).Advance(0, maxAdoptedWidth)) {
+// observeMessage takes the bound in a reply or a heartbeat of a voter whose shortest round trip is minRoundTrip.
+// It ignores a baseline that is far ahead of own, because followVoters repairs such a freeze.
+func (b *sharedBound) observeMessage(message *wire.Baseline, minRoundTrip time.Duration, own baseline, now Reading) {
+	latest, isNear := model.Time(message.GetSharedLatestUnixNanos()), minRoundTrip > 0 && minRoundTrip <= maxSharingRoundTrip
+	if !isNear || latest == 0 || !own.isSet || !decodeBaseline(message).Overlaps(own.getInterval(now).Advance(0, maxAdoptedWidth)) {
 		return
 	}
-	own := shared.getLatest(now)
-	if latest.Sub(own) >= minFreezeJump {
-		shared.hasTrailed, shared.trailedAt = true, now
+	previous := b.getLatest(now)
+	if previous != 0 && latest.Sub(previous) >= minFreezeJump {
+		b.hasTrailed, b.trailedAt = true, now
 	}
 	// Otherwise each freeze would lose the transit time. No delay feigns the lead, and only two voters that both trail can gain by this.
-	if shared.hasTrailed && now.MaxElapsedSince(shared.trailedAt) < evidence.Lifetime {
-		latest = latest.Add(origin.minRoundTrip / 2)
+	if b.hasTrailed && now.MaxElapsedSince(b.trailedAt) < evidence.Lifetime {
+		latest = latest.Add(minRoundTrip / 2)
 	}
-	shared.setLatest(max(own, latest), now)
+	b.setLatest(max(previous, latest), now)
 }
 
-// repairShortFreeze takes an answer of the local witness that is within the step limits. After a jump
-// of that witness, it raises the baseline to the shared bound. Otherwise it lowers that bound to the baseline.
-func (t *Tracker) repairShortFreeze(local model.Interval, now Reading) {
-	if !t.baseline.isSet {
-		return
+// repairBaseline takes an answer of the local witness that is within the step limits of own. After a jump of that witness, it
+// returns own with the shared bound, which may exceed local by at most width. Otherwise it lowers the shared bound to own.
+func (b *sharedBound) repairBaseline(own baseline, local model.Interval, width time.Duration, hasCommonStep bool, now Reading) baseline {
+	expected := own.getInterval(now)
+	if b.witnessTime.isSet && local.Earliest.Sub(b.witnessTime.getInterval(now).Earliest) >= minFreezeJump {
+		b.hasJumped, b.jumpedAt = true, now
 	}
-	shared, expected := &t.sharedBound, t.baseline.getInterval(now)
-	if shared.witnessTime.isSet && local.Earliest.Sub(shared.witnessTime.getInterval(now).Earliest) >= minFreezeJump {
-		shared.hasJumped, shared.jumpedAt = true, now
+	b.witnessTime = newBaseline(local, now)
+	if !hasCommonStep {
+		b.stepFreeAt = now
 	}
-	shared.witnessTime = newBaseline(local, now)
-	if !t.commonStep.isStep() {
-		shared.stepFreeAt = now
-	}
-	if shared.latest == 0 {
-		shared.setLatest(min(expected.Latest, local.Latest.Add(offsetMargin)), now)
+	if b.latest == 0 {
+		b.setLatest(min(expected.Latest, local.Latest.Add(offsetMargin)), now)
 	}
 	limit := expected.Latest
-	if shared.mayFollowFreeze(now) {
-		limit = max(limit, local.Latest.Add(max(t.narrowedWidth, offsetMargin)))
+	if b.mayFollowFreeze(now) {
+		limit = max(limit, local.Latest.Add(max(width, offsetMargin)))
 	}
-	shared.setLatest(min(max(shared.getLatest(now), expected.Earliest), limit), now)
-	if shared.latest > expected.Latest {
-		t.baseline = newBaseline(model.Interval{Earliest: expected.Earliest, Latest: shared.latest}, now)
+	if b.setLatest(min(max(b.getLatest(now), expected.Earliest), limit), now); b.latest > expected.Latest {
+		return newBaseline(model.Interval{Earliest: expected.Earliest, Latest: b.latest}, now)
 	}
+	return own
 }

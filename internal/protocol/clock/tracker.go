@@ -66,11 +66,14 @@ type source struct {
 	hasEvidence, lacksBaseline bool
 }
 
+// sourceList holds the sources of the other nodes.
+type sourceList []source
+
 // Tracker holds the latest evidence of each witness. It is not safe for concurrent use.
 type Tracker struct {
 	config  TrackerConfig
 	local   source
-	remotes []source
+	remotes sourceList
 
 	// localError says why local.latest is empty; nil otherwise.
 	localError *apierror.Error
@@ -181,7 +184,8 @@ func (t *Tracker) findSource(node string) *source {
 
 // ObserveLocal records the local witness's answer. A rejected answer also discards the
 // previous one: the replica refuses, with the reason, until an answer is accepted.
-func (t *Tracker) ObserveLocal(poll Poll, floor model.Time) {
+// The result is the latest Poll.Sequence that GetProbedEvidence postdates.
+func (t *Tracker) ObserveLocal(poll Poll, floor model.Time) (probedSequence uint64) {
 	switch {
 	case poll.Observation == nil:
 	case poll.IsProbe:
@@ -192,6 +196,7 @@ func (t *Tracker) ObserveLocal(poll Poll, floor model.Time) {
 		t.local.latest, t.localError = t.admitLocal(poll, floor)
 		t.probe = probe{round: poll.Round, sequence: poll.Sequence}
 	}
+	return t.probe.sequence
 }
 
 // authenticatePoll returns the sample in poll, if the attached witness has signed it for the nonce of poll.
@@ -224,9 +229,9 @@ func (t *Tracker) admitLocal(poll Poll, floor model.Time) (sample, *apierror.Err
 		return sample{}, err
 	}
 	stepError := t.checkContinuity(result.getInterval(), poll.ReceivedAt)
-	if stepError == nil {
-		t.repairShortFreeze(result.getInterval(), poll.ReceivedAt)
-		t.updateBackwardStep(result.getInterval(), poll.ReceivedAt)
+	if local, now := result.getInterval(), poll.ReceivedAt; stepError == nil && t.baseline.isSet {
+		t.baseline = t.sharedBound.repairBaseline(t.baseline, local, t.narrowedWidth, t.commonStep.isStep(), now)
+		t.backwardStep.observeAnswer(local, t.baseline.getInterval(now), t.narrowedWidth, t.remotes, now)
 	}
 	// floor may postdate a poll that waited in a queue, so this test grants the observation
 	// its whole lifetime. Every estimate repeats the test with the actual age.

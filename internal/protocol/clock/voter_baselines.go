@@ -39,11 +39,11 @@ func (t *Tracker) ObserveBaseline(node string, message *wire.Baseline, roundSent
 	}
 	origin.baseline, origin.isProvisional = newBaseline(origin.sentBaseline.Advance(0, roundTrip), now), message.GetProvisional()
 	origin.backwardStep = decodeBackwardStep(message.GetBackwardStep())
-	t.confirmBackwardStep(now)
+	t.backwardStep.updateCommon(t.remotes, now)
 	if origin.minRoundTrip == 0 || roundTrip < origin.minRoundTrip {
 		origin.minRoundTrip = max(roundTrip, time.Nanosecond)
 	}
-	t.observeSharedLatest(origin, message, now)
+	t.sharedBound.observeMessage(message, origin.minRoundTrip, t.baseline, now)
 	if t.baseline.isSet {
 		t.narrowToVoters(t.baseline.getInterval(now), now)
 	}
@@ -99,7 +99,7 @@ func (t *Tracker) collectOverlappingBounds(interval model.Interval, now Reading)
 // followVoters moves the baseline toward the local witness, if other voters' baselines contradict it too.
 // A move back takes quorumSize of them, because two can have been frozen.
 func (t *Tracker) followVoters(witnessed model.Interval, now Reading) {
-	t.followVotersAhead(witnessed, now)
+	t.replaceBaseline(t.backwardStep.findBaselineAhead(t.iterateVoterBaselines(now), t.baseline.getInterval(now), witnessed, now))
 	expected := t.baseline.getInterval(now)
 	if witnessed.Overlaps(expected) {
 		return
@@ -113,32 +113,9 @@ func (t *Tracker) followVoters(witnessed model.Interval, now Reading) {
 		}
 	}
 	// During a step back, the voters that are behind can all have been frozen.
-	isStepCovered := t.backwardStep.isCommon && t.backwardStep.size > 0 && !t.haveVotersEndedBackwardStep(now)
+	isStepCovered := t.backwardStep.isCommon && t.backwardStep.size > 0 && !t.remotes.haveEndedBackwardStep(now)
 	if target, hasQuorum := behind.getInterval(); hasQuorum && !isStepCovered {
 		t.replaceBaseline(t.getMovedBaseline(target, witnessed, now))
-	}
-}
-
-// followVotersAhead repairs a freeze during a step back of the witnesses, which takes a move away from the local one. A voter whose
-// two timebases are fast must not cause that, so the replica must have seen the step itself, or quorumSize voters must be ahead.
-func (t *Tracker) followVotersAhead(witnessed model.Interval, now Reading) {
-	expected := t.baseline.getInterval(now)
-	var ahead quorumBounds
-	var target model.Interval
-	for other := range t.iterateVoterBaselines(now) {
-		if other.Earliest <= max(expected.Latest, witnessed.Latest) {
-			continue
-		}
-		ahead.addInterval(other)
-		if other.Earliest > target.Earliest && t.backwardStep.explainsLead(other.Earliest, witnessed, now) {
-			target = other
-		}
-	}
-	if quorum, hasQuorum := ahead.getInterval(); hasQuorum && target.Earliest == 0 {
-		target = quorum
-	}
-	if target = getFacingEnd(target, expected); target.Earliest > expected.Latest && checkStep(witnessed, target) == nil {
-		t.replaceBaseline(newBaseline(target, now))
 	}
 }
 
@@ -169,7 +146,7 @@ func (t *Tracker) getMovedBaseline(target, witnessed model.Interval, now Reading
 func (t *Tracker) replaceBaseline(next baseline) {
 	if next.isSet {
 		if next.interval.Earliest > t.baseline.getInterval(next.reading).Latest {
-			t.adoptBackwardStep(next.reading)
+			t.backwardStep.adoptLargestStep(t.remotes, next.reading)
 		}
 		t.baseline, t.refusal, t.maxWitnessLead, t.tickedTime = next, stepRefusal{}, 0, 0
 		t.coveredStep, t.commonStep = coveredStep{}, stepOffset{}
@@ -186,7 +163,7 @@ func (t *Tracker) ObserveReplacement(node string, message *wire.Baseline, now Re
 	if origin == nil || !origin.isVoter || message == nil {
 		return
 	}
-	t.observeSharedLatest(origin, message, now)
+	t.sharedBound.observeMessage(message, origin.minRoundTrip, t.baseline, now)
 	t.compareBaseline(message, now)
 	if t.localError != errSteppedForward {
 		return
@@ -221,9 +198,11 @@ func (t *Tracker) isAwaitingLostBaseline(local model.Interval, now Reading) bool
 		t.countVoters(func(voter *source) bool { return !voter.lacksBaseline && !voter.isProvisional }) > 0
 }
 
-func (t *Tracker) countVoters(matches func(*source) bool) (count int) {
-	for index := range t.remotes {
-		if t.remotes[index].isVoter && matches(&t.remotes[index]) {
+func (t *Tracker) countVoters(matches func(*source) bool) int { return t.remotes.countVoters(matches) }
+
+func (l sourceList) countVoters(matches func(*source) bool) (count int) {
+	for index := range l {
+		if l[index].isVoter && matches(&l[index]) {
 			count++
 		}
 	}
@@ -251,11 +230,11 @@ func (t *Tracker) inheritBaseline(now Reading) {
 			t.discardBaseline()
 		}
 	case count >= quorumSize || count > 0 && !t.isAwaitingBaseline(now) && (t.refusal.isActive || t.isCoveringStep):
-		t.adoptBackwardStep(now)
+		t.backwardStep.adoptLargestStep(t.remotes, now)
 		t.narrowToVoters(hull, now)
 	case count > 0 && !t.hasDiscardedBaseline && !t.isAwaitingBaseline(now) && !t.haveMostVotersRebooted():
 		t.local.isProvisional = true
-		t.adoptBackwardStep(now)
+		t.backwardStep.adoptLargestStep(t.remotes, now)
 		t.narrowToVoters(hull, now)
 	}
 }

@@ -61,7 +61,8 @@ func (c Cluster) GetLeaderCost(isEligible bool) time.Duration {
 	return cost + roundTrips[requiredPeerCount] + roundTrips[len(roundTrips)-1]
 }
 
-// countUnlinkedStandbys returns the number of voters without a vote that have no link with this replica. A stopped one counts at every voter.
+// countUnlinkedStandbys returns the number of voters without a vote that have no link with this replica.
+// A stopped one counts at every voter.
 func (c Cluster) countUnlinkedStandbys() (count int) {
 	for _, node := range c.Nodes {
 		if !node.Voter || c.hasVote(node) || node.Name == c.Self {
