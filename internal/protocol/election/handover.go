@@ -2,6 +2,7 @@ package election
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"polaris.example/grantd/internal/protocol/clock"
@@ -51,6 +52,8 @@ type Handover struct {
 	// releasedIndex was first observed at releasedAt.
 	releasedIndex uint64
 	releasedAt    clock.Ticks
+	// hasReleased is true once releasedIndex has advanced in this term.
+	hasReleased bool
 	// attemptCounts is by the successor's Raft ID. An attempt that succeeds ends this term.
 	attemptCounts     map[uint64]int
 	totalAttemptCount int
@@ -71,6 +74,7 @@ func (h *Handover) SelectSuccessor(cluster Cluster, leader LeaderState) (success
 		h.clockValidAt = cluster.Now
 	}
 	if leader.ReleasedIndex != h.releasedIndex {
+		h.hasReleased = h.releasedIndex != 0
 		h.releasedIndex, h.releasedAt = leader.ReleasedIndex, cluster.Now
 	}
 	successor, cost := h.findBestCandidate(cluster, leader.Candidates, true)
@@ -88,7 +92,12 @@ func (h *Handover) SelectSuccessor(cluster Cluster, leader LeaderState) (success
 			h.wellPlacedAt = cluster.Now
 		}
 	}
-	cause = h.getCause(cluster, leader, isStalled || compareConnectivity(cost, ownCost) < 0, hasSuccessorWithClock)
+	isBetterConnected := compareConnectivity(cost, ownCost) < 0
+	if successor != nil && isBetterConnected && !h.hasReleased && h.totalAttemptCount == 0 && !leader.isLagging() {
+		// A new leader may never release an entry, so it does not wait again for links that the voters agreed on before its election.
+		h.wellPlacedAt = min(h.wellPlacedAt, cluster.getLinksChangedAt(successor.Node))
+	}
+	cause = h.getCause(cluster, leader, isStalled || isBetterConnected, hasSuccessorWithClock)
 	if cause == "" || successor == nil {
 		return nil, ""
 	}
@@ -121,6 +130,15 @@ func (h *Handover) getCause(cluster Cluster, leader LeaderState, isUrgent, hasSu
 	default:
 		return "placement"
 	}
+}
+
+// getLinksChangedAt returns when this replica or node last reported a change of its links, or Now if such a report is due.
+func (c Cluster) getLinksChangedAt(node string) clock.Ticks {
+	own := c.Peers.GetPeer(c.Self)
+	if !slices.Equal(own.UnlinkedVoters, c.ListUnlinkedVoters()) {
+		return c.Now
+	}
+	return max(own.LinksChangedAt, c.Peers.GetPeer(node).LinksChangedAt)
 }
 
 // findBetterLinkedVoter returns the one of voters that lacks the fewest links, or nil unless that is fewer than this replica lacks.

@@ -3,6 +3,7 @@
 package peers
 
 import (
+	"slices"
 	"time"
 
 	"polaris.example/grantd/internal/protocol/clock"
@@ -46,6 +47,8 @@ type Peer struct {
 	// UnlinkedVoters and IsOutsideConnectedMajority describe the node's links, as in wire.LeaseRequest.
 	UnlinkedVoters             []string
 	IsOutsideConnectedMajority bool
+	// LinksChangedAt is when UnlinkedVoters last changed.
+	LinksChangedAt clock.Ticks
 	// CommitTiming may be nil.
 	CommitTiming *wire.CommitTiming
 	// RelayRaftID is the voter through which the node asks for appends, or 0.
@@ -123,6 +126,9 @@ func (p *Peer) ObserveRequest(now clock.Ticks, request *wire.LeaseRequest) {
 	p.ClockValidAt, p.LeaderCost = 0, time.Duration(request.LeaderCostNanos)
 	p.QuorumRoundTrip = time.Duration(request.QuorumRoundTripNanos)
 	p.RelayRaftID, p.CommitTiming = request.RelayRaftId, request.CommitTiming
+	if !slices.Equal(p.UnlinkedVoters, request.UnlinkedVoters) {
+		p.LinksChangedAt = now
+	}
 	p.UnlinkedVoters, p.IsOutsideConnectedMajority = request.UnlinkedVoters, request.OutsideConnectedMajority
 	if request.ClockValid {
 		p.ClockValidAt = now
