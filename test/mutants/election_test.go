@@ -69,4 +69,11 @@ var electionMutants = []mutant{
 		scenario:        "TestVoterWithAStaleTermCampaignsAgain",
 		expectedFailure: `the write took`,
 	},
+	{
+		name:            "a new leader waits again for old links",
+		edits:           []edit{{"protocol/election/handover.go", "isBetterConnected && !h.hasReleased", "false"}},
+		scenario:        "TestNewLeaderHandsOverAtOnceUnlessTheLinksHaveJustChanged",
+		testPackage:     "protocol/election",
+		expectedFailure: `the handover began after`,
+	},
 }

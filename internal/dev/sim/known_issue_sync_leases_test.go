@@ -82,3 +82,23 @@ func TestKnownIssueRebootedHoldersOfTwoVersionsNeedAnOperator(t *testing.T) {
 		return nil
 	})
 }
+
+// The pin of the three voters ends only with a write of their own, and a cold start permits only one stalled disk.
+func TestKnownIssueTwoHungDisksOfThreePinnedVotersStopWrites(t *testing.T) {
+	s := newScenario(t, Options{Seed: 1, MayFreeze: true})
+	s.stopVoters("a1", "a2")
+	s.verifyService(s.getMachines(survivorNames...))
+	for _, m := range s.getMachines("b1", "b2") {
+		m.process.isDiskHung = true
+	}
+	s.runFor(failoverTimeout)
+	restartReplicas(s.getMachines("a1", "a2"))
+	s.runFor(slowRecoveryTimeout)
+	_, failure := s.writeAndWait(s.getMachine("c1"), newGrantWrite(s.newOperationID(), productionQuery, time.Hour))
+	testutil.ExpectFailure(t, "the write failed", func() error {
+		if failure != nil {
+			return fmt.Errorf("the write failed: %w", failure)
+		}
+		return nil
+	})
+}

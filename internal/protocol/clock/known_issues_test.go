@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"polaris.example/grantd/internal/base/testutil"
+	"polaris.example/grantd/internal/wire"
 )
 
 // A message within a site takes 5 ms here, so no voter is near enough to repair a freeze below a round trip between sites.
@@ -47,4 +48,23 @@ func TestKnownIssueShortFreezesInTurnAccumulate(t *testing.T) {
 			testutil.ExpectFailure(t, "has no interval of at most", func() error { return lastError })
 		})
 	}
+}
+
+// The drift bound widens the suspected baseline until it could contain true time in spite of a freeze.
+func TestKnownIssueLongClockOutageKeepsAFalseFreeze(t *testing.T) {
+	c := newFullCluster(t, voterCount, nearSiteDelay)
+	node, ahead := c.nodes[0], int64(c.getTrueTime().Add(10*time.Second))
+	node.tracker.ObserveReplacement(c.nodes[2].name, &wire.Baseline{EarliestUnixNanos: ahead, LatestUnixNanos: ahead}, c.readClocks(node))
+	if !node.tracker.DetectFreeze(true, c.readClocks(node)) {
+		t.Fatal("the baseline that is ahead feigned no freeze")
+	}
+	c.elapsed += 10 * time.Minute
+	c.runFor(settleDuration, nil)
+	c.requireReason("", c.nodes...)
+	testutil.ExpectFailure(t, "still reports a freeze", func() error {
+		if node.tracker.DetectFreeze(false, c.readClocks(node)) {
+			return fmt.Errorf("%s still reports a freeze", node.name)
+		}
+		return nil
+	})
 }

@@ -87,3 +87,32 @@ func TestStalledReleaseShortensOnlyTheFirstDelay(t *testing.T) {
 		}
 	}
 }
+
+// The leader c1 lacks two links, and b1 only one.
+func TestNewLeaderHandsOverAtOnceUnlessTheLinksHaveJustChanged(t *testing.T) {
+	for name, test := range map[string]struct {
+		linksChangedAt, expectedDelay clock.Ticks
+		hasReported                   bool
+	}{
+		"old change":        {startTick - urgentDelay, 0, true},
+		"recent change":     {startTick - 1, urgentDelay - 1, true},
+		"unreported change": {0, urgentDelay, false},
+	} {
+		handover := NewHandover(startTick)
+		leader := LeaderState{HasClock: true, HasQuorum: true, ReleasedIndex: 1, Candidates: []*wire.Member{{RaftId: 1, Node: "b1"}}}
+		delay := clock.Ticks(0)
+		for ; delay < placementDelay; delay++ {
+			cluster := newCluster(startTick+delay, "c1", "b1", "b2")
+			cluster.Peers["b1"].LeaderCost = unreachableCost
+			if test.hasReported {
+				cluster.Peers.GetPeer("c1").ObserveRequest(test.linksChangedAt, &wire.LeaseRequest{UnlinkedVoters: cluster.ListUnlinkedVoters()})
+			}
+			if successor, _ := handover.SelectSuccessor(cluster, leader); successor != nil {
+				break
+			}
+		}
+		if delay != test.expectedDelay {
+			t.Errorf("%s: the handover began after %d ticks, expected %d", name, delay, test.expectedDelay)
+		}
+	}
+}
