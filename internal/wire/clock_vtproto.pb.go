@@ -319,6 +319,12 @@ func (m *BackwardStep) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WitnessEarliestUnixNanos != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.WitnessEarliestUnixNanos))
+		i--
+		dAtA[i] = 0x29
+	}
 	if m.PreviousSizeNanos != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PreviousSizeNanos))
 		i--
@@ -582,6 +588,9 @@ func (m *BackwardStep) SizeVT() (n int) {
 	}
 	if m.PreviousSizeNanos != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PreviousSizeNanos))
+	}
+	if m.WitnessEarliestUnixNanos != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1353,6 +1362,16 @@ func (m *BackwardStep) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WitnessEarliestUnixNanos", wireType)
+			}
+			m.WitnessEarliestUnixNanos = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.WitnessEarliestUnixNanos = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

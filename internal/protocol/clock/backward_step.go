@@ -28,11 +28,16 @@ type backwardStep struct {
 	correctedAt  Reading
 }
 
-func decodeBackwardStep(message *wire.BackwardStep) backwardStep {
-	return backwardStep{
-		size: time.Duration(message.GetSizeNanos()), previousSize: time.Duration(message.GetPreviousSizeNanos()),
+// decodeBackwardStep takes a message that was encoded at or before now.
+func decodeBackwardStep(message *wire.BackwardStep, now Reading) backwardStep {
+	step := backwardStep{
+		size: time.Duration(message.GetSizeNanos()), previousSize: time.Duration(message.GetPreviousSizeNanos()), correctedAt: now,
 		width: time.Duration(message.GetWidthNanos()), isCommon: message.GetCommon(),
 	}
+	if earliest := model.Time(message.GetWitnessEarliestUnixNanos()); earliest != 0 {
+		step.witnessTime = newBaseline(model.Interval{Earliest: earliest, Latest: earliest}, now)
+	}
+	return step
 }
 
 // encodeStep returns nil if there is no step.
@@ -41,7 +46,13 @@ func (s *backwardStep) encodeStep(now Reading) *wire.BackwardStep {
 	if previousSize == 0 {
 		return nil
 	}
-	return &wire.BackwardStep{SizeNanos: int64(s.size), PreviousSizeNanos: int64(previousSize), WidthNanos: int64(s.width), Common: s.isCommon}
+	message := &wire.BackwardStep{
+		SizeNanos: int64(s.size), PreviousSizeNanos: int64(previousSize), WidthNanos: int64(s.width), Common: s.isCommon,
+	}
+	if s.witnessTime.isSet {
+		message.WitnessEarliestUnixNanos = int64(s.witnessTime.getInterval(now).Earliest)
+	}
+	return message
 }
 
 // getRecentSize returns size, or the size before a correction that is younger than maxAge.
@@ -132,14 +143,14 @@ func (l sourceList) haveEndedBackwardStep(now Reading) bool {
 }
 
 // adoptLargestStep takes the largest common step of the other voters, when the baseline is replaced by theirs.
-// That follows a reboot or a freeze, so this replica can have missed a correction, and the witness's next jump is none.
+// That follows a reboot or a freeze, so this replica can have missed a correction. The next jump counts from that voter's witness.
 func (s *backwardStep) adoptLargestStep(voters sourceList, now Reading) {
 	if s.witnessTime = (baseline{}); s.size > 0 {
 		s.reduceSize(s.size, now)
 	}
 	for index := range voters {
 		if other := &voters[index].backwardStep; voters[index].baseline.isRecent(now) && other.isCommon && other.size > s.size {
-			s.size, s.width, s.isCommon = other.size, max(s.width, other.width), true
+			s.size, s.width, s.isCommon, s.witnessTime = other.size, max(s.width, other.width), true, other.witnessTime
 		}
 	}
 }

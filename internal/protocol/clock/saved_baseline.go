@@ -67,8 +67,7 @@ func (t *Tracker) LoadBaseline(boot WitnessBoot) {
 	if !t.baseline.isSet && saved.GetBaseline() != nil && saved.GetBootId() == boot.ID {
 		savedAt := Reading{Host: time.Duration(saved.GetHostNanos()), Counter: time.Duration(saved.GetCounterNanos()) + boot.CounterOffset}
 		t.baseline = newBaseline(decodeBaseline(saved.GetBaseline()), savedAt)
-		t.backwardStep = decodeBackwardStep(saved.GetBaseline().GetBackwardStep())
-		t.backwardStep.correctedAt = savedAt
+		t.backwardStep = decodeBackwardStep(saved.GetBaseline().GetBackwardStep(), savedAt)
 		if suspected := saved.GetSuspectedBaseline(); suspected != nil {
 			t.freeze.suspected, t.freeze.changedAt = newBaseline(decodeBaseline(suspected), savedAt), savedAt
 		}

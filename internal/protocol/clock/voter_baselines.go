@@ -38,7 +38,7 @@ func (t *Tracker) ObserveBaseline(node string, message *wire.Baseline, roundSent
 		return
 	}
 	origin.baseline, origin.isProvisional = newBaseline(origin.sentBaseline.Advance(0, roundTrip), now), message.GetProvisional()
-	origin.backwardStep = decodeBackwardStep(message.GetBackwardStep())
+	origin.backwardStep = decodeBackwardStep(message.GetBackwardStep(), now)
 	t.backwardStep.updateCommon(t.remotes, now)
 	if origin.minRoundTrip == 0 || roundTrip < origin.minRoundTrip {
 		origin.minRoundTrip = max(roundTrip, time.Nanosecond)
