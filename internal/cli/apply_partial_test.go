@@ -1,6 +1,7 @@
 package cli_test
 
 import (
+	"context"
 	"fmt"
 	"math"
 	"strings"
@@ -10,6 +11,7 @@ import (
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/client"
 	"polaris.example/grantd/internal/base/testutil"
+	"polaris.example/grantd/internal/ops/manifest"
 )
 
 // These tests cover runs that omit an item, fail, or follow a run that left no marker.
@@ -177,6 +179,53 @@ func TestRefusedApplyDoesNotHideALaterRevokeByHand(t *testing.T) {
 	f.runCommands("check u0 read a", "revoke-subject u0")
 	f.expectCommand(2, fmt.Sprintf(format, "read"), "apply -", "revoked by hand")
 	f.expectDenied("u0 read a")
+}
+
+// interruptedWriter calls interrupt during a removal. Like a client, it then reports an unknown outcome, and the removal stays in progress.
+type interruptedWriter struct {
+	manifest.Writer
+	interrupt      func(context.Context) error
+	pendingRequest *pb.BatchWriteRequest
+}
+
+func (w *interruptedWriter) BatchWrite(ctx context.Context, request *pb.BatchWriteRequest) (*pb.BatchWriteResponse, error) {
+	if request.Writes[0].GetRemoveMember() != nil && w.interrupt(ctx) != nil {
+		w.pendingRequest = request
+		return nil, &client.Error{Reason: client.ReasonOutcomeUnknown}
+	}
+	return w.Writer.BatchWrite(ctx, request)
+}
+
+func TestRemovalOfAnInterruptedApplyIsNoRevokeByHand(t *testing.T) {
+	for _, isSignal := range []bool{true, false} {
+		t.Run(fmt.Sprint("signal: ", isSignal), func(t *testing.T) {
+			f := newApplyFixture(t)
+			const format = fileHeader + "groups: [{name: g}]\nmemberships: [{group: g, subject: u0, ttl: %dd}]"
+			f.applyFile(fmt.Sprintf(format, 30), "")
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			shorter, lock := fmt.Sprintf(format, 10), manifest.NewLock(f.connectAs(""), "x", func() {})
+			plan, err := lock.AcquireWithPlan(ctx, func() (*manifest.Plan, error) { return f.planFile(shorter), nil })
+			testutil.RequireNoError(t, err)
+			writer := &interruptedWriter{Writer: lock, interrupt: func(batchContext context.Context) error {
+				if !isSignal {
+					return context.DeadlineExceeded
+				}
+				cancel()
+				return batchContext.Err()
+			}}
+			result, err := plan.Apply(ctx, writer)
+			testutil.RequireEqual(t, "the run has failed, and has an unknown outcome",
+				[2]bool{err != nil, result.HasUnknownOutcome}, [2]bool{true, !isSignal})
+			lock.ReleaseStaleMarkers(ctx, result)
+			lock.Release(ctx, manifest.Result{})
+			if writer.pendingRequest != nil {
+				_, err := f.server.BatchWrite(t.Context(), writer.pendingRequest)
+				testutil.RequireNoError(t, err)
+			}
+			f.applyFile(shorter, "", "+ membership")
+		})
+	}
 }
 
 func TestTakeOwnershipDoesNotUndoARevokeByHand(t *testing.T) {

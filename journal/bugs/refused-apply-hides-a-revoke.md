@@ -6,4 +6,4 @@ Found by a model that tested the fixes for version 0.6.0.
 - **Cause.** The `ended` marker is stored before the revoke, and stayed on the live record when the revoke failed.
 - **Fix.** A run that fails or gets a signal reads the state again, and releases the markers of live records. [One case is open](killed-apply-hides-a-revoke.md).
 - **Test.** `TestRefusedApplyDoesNotHideALaterRevokeByHand`
-- **Cost.** A failed run ends up to 5 s later. If a delayed revoke takes effect after that, it counts as one by hand.
+- **Cost.** A failed run ends up to 5 s later. A run with an unknown outcome [releases none](interrupted-apply-withholds-members.md).

@@ -75,6 +75,7 @@ type application struct {
 }
 
 // Apply sends the writes, and stops at the first step with a failure. A new plan then continues from what has succeeded.
+// When ctx ends, it finishes the batches in progress.
 func (p *Plan) Apply(ctx context.Context, writer Writer) (Result, error) {
 	a := &application{writer: writer}
 	for _, current := range p.steps {
@@ -108,6 +109,9 @@ func splitIntoBatches(writes []plannedWrite) (batches [][]plannedWrite) {
 
 func (a *application) sendBatch(ctx context.Context, batch []plannedWrite, isAtomic bool) {
 	a.mutex.Lock()
+	if a.errors.count == 0 && ctx.Err() != nil {
+		a.errors.addError(0, "%w", ctx.Err())
+	}
 	hasFailed := a.errors.count > 0
 	a.mutex.Unlock()
 	if hasFailed {
@@ -117,7 +121,8 @@ func (a *application) sendBatch(ctx context.Context, batch []plannedWrite, isAto
 	for _, planned := range batch {
 		request.Writes = append(request.Writes, planned.write)
 	}
-	response, err := a.writer.BatchWrite(ctx, request)
+	// The cluster would run a canceled batch all the same, and its outcome would be unknown. The client's timeout bounds the call.
+	response, err := a.writer.BatchWrite(context.WithoutCancel(ctx), request)
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if err != nil {

@@ -160,8 +160,9 @@ func (l *Lock) VerifyHeld(ctx context.Context) error {
 }
 
 // ReleaseStaleMarkers follows a failed plan, also after a signal. If it fails too, the next run releases those markers.
-func (l *Lock) ReleaseStaleMarkers(ctx context.Context) {
-	if l.stopHeartbeat == nil {
+// It releases none if result has a write that may yet succeed, whose revokes would then count as those of an admin.
+func (l *Lock) ReleaseStaleMarkers(ctx context.Context, result Result) {
+	if l.stopHeartbeat == nil || result.HasUnknownOutcome {
 		return
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), lockTimeout/2)
