@@ -707,7 +707,7 @@ type AccessRequest struct {
 	HasWildcards bool `protobuf:"varint,21,opt,name=has_wildcards,json=hasWildcards,proto3" json:"has_wildcards,omitempty"`
 	// The other parts of a bundle. All grants of a request start and end together.
 	AdditionalResources []*ResourceAccess `protobuf:"bytes,22,rep,name=additional_resources,json=additionalResources,proto3" json:"additional_resources,omitempty"`
-	// The stored group through which the requester is eligible. The request and its grants end with that membership.
+	// The stored group through which the requester is eligible. The request and its grants end with its last membership in an eligible group.
 	StoredGroup         string `protobuf:"bytes,23,opt,name=stored_group,json=storedGroup,proto3" json:"stored_group,omitempty"`
 	EntitlementRevision uint64 `protobuf:"varint,24,opt,name=entitlement_revision,json=entitlementRevision,proto3" json:"entitlement_revision,omitempty"`
 	// The earlier request whose grants this one extends, and the later one that has extended those of this one.

@@ -1182,12 +1182,13 @@ const (
 //
 // GroupService manages groups, their members, and action sets.
 type GroupServiceClient interface {
-	// Creates an empty group. Requires the admin role, or the provisioner role if it names no other administrator.
+	// Creates an empty group. Requires the admin role, an issuer with its name prefix,
+	// or the provisioner role if it names no other administrator.
 	CreateGroup(ctx context.Context, in *CreateGroupRequest, opts ...grpc.CallOption) (*WriteResult, error)
 	// Replaces the description of a group. Requires the admin role.
 	UpdateGroup(ctx context.Context, in *UpdateGroupRequest, opts ...grpc.CallOption) (*WriteResult, error)
 	// Ends a group's grants and memberships. Only CreateGroup with reuse_name can use its name again.
-	// Requires the admin role, or a provisioner that administers the group.
+	// Requires the admin role, an issuer with its name prefix, or a provisioner that administers the group.
 	DeleteGroup(ctx context.Context, in *DeleteGroupRequest, opts ...grpc.CallOption) (*WriteResult, error)
 	// Lets a caller add and remove the members of a group. Requires the admin role.
 	AddGroupAdmin(ctx context.Context, in *GroupAdminRequest, opts ...grpc.CallOption) (*WriteResult, error)
@@ -1201,7 +1202,8 @@ type GroupServiceClient interface {
 	ListGroups(ctx context.Context, in *ListGroupsRequest, opts ...grpc.CallOption) (*ListGroupsResponse, error)
 	// Returns one page of direct memberships in creation order.
 	ListMemberships(ctx context.Context, in *ListMembershipsRequest, opts ...grpc.CallOption) (*ListMembershipsResponse, error)
-	// Creates an action set, or replaces its actions in every grant that refers to it. Requires the admin role.
+	// Creates an action set, or replaces its actions in every grant that refers to it.
+	// Requires the admin role, or an issuer with its name prefix.
 	PutActionSet(ctx context.Context, in *ActionSetRequest, opts ...grpc.CallOption) (*WriteResult, error)
 	// Removes actions from a set, even while the cluster has no clock. Requires the admin role.
 	RemoveActions(ctx context.Context, in *ActionSetRequest, opts ...grpc.CallOption) (*WriteResult, error)
@@ -1440,12 +1442,13 @@ func (c *groupServiceClient) ListDirectoryEntries(ctx context.Context, in *ListD
 //
 // GroupService manages groups, their members, and action sets.
 type GroupServiceServer interface {
-	// Creates an empty group. Requires the admin role, or the provisioner role if it names no other administrator.
+	// Creates an empty group. Requires the admin role, an issuer with its name prefix,
+	// or the provisioner role if it names no other administrator.
 	CreateGroup(context.Context, *CreateGroupRequest) (*WriteResult, error)
 	// Replaces the description of a group. Requires the admin role.
 	UpdateGroup(context.Context, *UpdateGroupRequest) (*WriteResult, error)
 	// Ends a group's grants and memberships. Only CreateGroup with reuse_name can use its name again.
-	// Requires the admin role, or a provisioner that administers the group.
+	// Requires the admin role, an issuer with its name prefix, or a provisioner that administers the group.
 	DeleteGroup(context.Context, *DeleteGroupRequest) (*WriteResult, error)
 	// Lets a caller add and remove the members of a group. Requires the admin role.
 	AddGroupAdmin(context.Context, *GroupAdminRequest) (*WriteResult, error)
@@ -1459,7 +1462,8 @@ type GroupServiceServer interface {
 	ListGroups(context.Context, *ListGroupsRequest) (*ListGroupsResponse, error)
 	// Returns one page of direct memberships in creation order.
 	ListMemberships(context.Context, *ListMembershipsRequest) (*ListMembershipsResponse, error)
-	// Creates an action set, or replaces its actions in every grant that refers to it. Requires the admin role.
+	// Creates an action set, or replaces its actions in every grant that refers to it.
+	// Requires the admin role, or an issuer with its name prefix.
 	PutActionSet(context.Context, *ActionSetRequest) (*WriteResult, error)
 	// Removes actions from a set, even while the cluster has no clock. Requires the admin role.
 	RemoveActions(context.Context, *ActionSetRequest) (*WriteResult, error)
@@ -2115,8 +2119,8 @@ type AdminServiceClient interface {
 	StageNode(ctx context.Context, in *StageNodeRequest, opts ...grpc.CallOption) (*StageNodeResponse, error)
 	// Reinstates the grants and credentials that a recovery with data loss suspended.
 	AcceptGrants(ctx context.Context, in *AcceptGrantsRequest, opts ...grpc.CallOption) (*WriteResult, error)
-	// Makes the replicas admit witnesses that have stepped to the given time. They allow 500 ms for the delay of the
-	// request, so first compare the time with the witness_interval of three voters, as "grantd recover accept-time" does.
+	// Makes the replicas admit witnesses that have stepped to the given time. The request must show that a witness agrees
+	// with the caller's clock. First compare that clock with the witness_interval of three voters, as "grantd recover accept-time" does.
 	AcceptTime(ctx context.Context, in *AcceptTimeRequest, opts ...grpc.CallOption) (*WriteResult, error)
 }
 
@@ -2449,8 +2453,8 @@ type AdminServiceServer interface {
 	StageNode(context.Context, *StageNodeRequest) (*StageNodeResponse, error)
 	// Reinstates the grants and credentials that a recovery with data loss suspended.
 	AcceptGrants(context.Context, *AcceptGrantsRequest) (*WriteResult, error)
-	// Makes the replicas admit witnesses that have stepped to the given time. They allow 500 ms for the delay of the
-	// request, so first compare the time with the witness_interval of three voters, as "grantd recover accept-time" does.
+	// Makes the replicas admit witnesses that have stepped to the given time. The request must show that a witness agrees
+	// with the caller's clock. First compare that clock with the witness_interval of three voters, as "grantd recover accept-time" does.
 	AcceptTime(context.Context, *AcceptTimeRequest) (*WriteResult, error)
 	mustEmbedUnimplementedAdminServiceServer()
 }

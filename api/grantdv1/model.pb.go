@@ -53,7 +53,8 @@ type Grant struct {
 	ActionSets []string `protobuf:"bytes,16,rep,name=action_sets,json=actionSets,proto3" json:"action_sets,omitempty"`
 	// Each "*" segment of resource matches any one segment. In a grant of version 0.1.0 it matches only itself.
 	HasWildcards bool `protobuf:"varint,17,opt,name=has_wildcards,json=hasWildcards,proto3" json:"has_wildcards,omitempty"`
-	// For a delegation from a group's grant, or an elevation through a stored group: the memberships that it ends with, lowest first.
+	// For a delegation from a group's grant: the memberships that it ends with, lowest first.
+	// An elevation has them only if AccessRequest.membership_ids is empty.
 	MembershipIds []string `protobuf:"bytes,18,rep,name=membership_ids,json=membershipIds,proto3" json:"membership_ids,omitempty"`
 	// Set by GetGrant and ListGrants: those of actions that a delegation or an elevation no longer allows,
 	// because they were removed from an action set.
