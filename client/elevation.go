@@ -46,7 +46,7 @@ func (c *Client) ReinstateSubject(ctx context.Context, request *pb.SuspensionReq
 	return c.runWrite(ctx, &pb.Write{Operation: &pb.Write_ReinstateSubject{ReinstateSubject: request}})
 }
 
-// CreateEntitlement defines who may request which access.
+// CreateEntitlement defines who may request which access. Without approvals or break-glass, the request must set GrantsAtOnce.
 func (c *Client) CreateEntitlement(ctx context.Context, request *pb.CreateEntitlementRequest) (*pb.WriteResult, error) {
 	return c.runWrite(ctx, &pb.Write{Operation: &pb.Write_CreateEntitlement{CreateEntitlement: request}})
 }

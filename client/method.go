@@ -27,6 +27,9 @@ func (c *Client) CallMethod(ctx context.Context, fullMethodName string, request 
 	if len(metadata.ValueFromIncomingContext(ctx, model.RefusesEmptyActionsHeader)) > 0 {
 		ctx = confirmOmittedActions(ctx)
 	}
+	if len(metadata.ValueFromIncomingContext(ctx, model.GrantsAtOnceHeader)) > 0 {
+		ctx = confirmGrantsAtOnce(ctx)
+	}
 	switch request := request.(type) {
 	case *pb.BatchWriteRequest:
 		return c.runBatchWrite(forwardOmittedScopes(ctx), request)

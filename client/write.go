@@ -124,9 +124,9 @@ func (c *Client) runWrite(ctx context.Context, write *pb.Write) (*pb.WriteResult
 	o := c.newOperation(write, operationID)
 	for {
 		sent := []*pb.Write{write}
-		callContext := moveAllActionsToHeader(ctx, sent)
+		callContext := moveGrantsAtOnceToHeader(moveAllActionsToHeader(ctx, sent), sent)
 		if sent[0] != write {
-			request = sent[0].GetRequestAccess()
+			request, _ = writekind.GetRequest(sent[0])
 		}
 		outcome := invokeWrite(callContext, c, call{method: method, request: request, hedging: hedging, isRepeated: true}, write)
 		if outcome.err == nil {
@@ -249,7 +249,7 @@ func (c *Client) sendBatch(ctx context.Context, items []batchItem) callOutcome[p
 	for i := range items {
 		request.Writes[i] = items[i].write
 	}
-	ctx = moveAllActionsToHeader(ctx, request.Writes)
+	ctx = moveGrantsAtOnceToHeader(moveAllActionsToHeader(ctx, request.Writes), request.Writes)
 	pendingCount := c.getBatchedCount(request)
 	queueLength := pendingCount.Add(int64(len(items)))
 	defer pendingCount.Add(-int64(len(items)))

@@ -357,7 +357,7 @@ type Entitlement struct {
 	Actions  []string `protobuf:"bytes,6,rep,name=actions,proto3" json:"actions,omitempty"`
 	// The longest validity of a grant. Default 15 minutes.
 	MaxTtl *durationpb.Duration `protobuf:"bytes,7,opt,name=max_ttl,json=maxTtl,proto3" json:"max_ttl,omitempty"`
-	// How many distinct approvers must approve. With 0, a request is granted at once.
+	// How many distinct approvers must approve. With 0, a request is granted at once, which the write must confirm with grants_at_once.
 	RequiredApprovals uint32      `protobuf:"varint,8,opt,name=required_approvals,json=requiredApprovals,proto3" json:"required_approvals,omitempty"`
 	Approvers         *Principals `protobuf:"bytes,9,opt,name=approvers,proto3" json:"approvers,omitempty"`
 	// Requests are granted at once, need a justification and are flagged in the audit log.
@@ -1016,10 +1016,13 @@ func (x *Review) GetStoredGroup() string {
 }
 
 type CreateEntitlementRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	OperationId   string                 `protobuf:"bytes,1,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
-	Entitlement   *Entitlement           `protobuf:"bytes,2,opt,name=entitlement,proto3" json:"entitlement,omitempty"`
-	Reason        string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	OperationId string                 `protobuf:"bytes,1,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
+	Entitlement *Entitlement           `protobuf:"bytes,2,opt,name=entitlement,proto3" json:"entitlement,omitempty"`
+	Reason      string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	// Confirms an entitlement without required_approvals and without break_glass, which is otherwise refused.
+	// In JSON, "required_approvals": 0 has the same effect.
+	GrantsAtOnce  bool `protobuf:"varint,4,opt,name=grants_at_once,json=grantsAtOnce,proto3" json:"grants_at_once,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1075,13 +1078,23 @@ func (x *CreateEntitlementRequest) GetReason() string {
 	return ""
 }
 
+func (x *CreateEntitlementRequest) GetGrantsAtOnce() bool {
+	if x != nil {
+		return x.GrantsAtOnce
+	}
+	return false
+}
+
 type UpdateEntitlementRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	OperationId string                 `protobuf:"bytes,1,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
 	// The whole new definition. Its entitlement_id, name and revision must be the present ones,
 	// so that no update overwrites another. The other fields that the cluster sets are ignored.
-	Entitlement   *Entitlement `protobuf:"bytes,2,opt,name=entitlement,proto3" json:"entitlement,omitempty"`
-	Reason        string       `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	Entitlement *Entitlement `protobuf:"bytes,2,opt,name=entitlement,proto3" json:"entitlement,omitempty"`
+	Reason      string       `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	// Confirms an entitlement without required_approvals and without break_glass, which is otherwise refused if it has needed approvals.
+	// In JSON, "required_approvals": 0 has the same effect.
+	GrantsAtOnce  bool `protobuf:"varint,4,opt,name=grants_at_once,json=grantsAtOnce,proto3" json:"grants_at_once,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1135,6 +1148,13 @@ func (x *UpdateEntitlementRequest) GetReason() string {
 		return x.Reason
 	}
 	return ""
+}
+
+func (x *UpdateEntitlementRequest) GetGrantsAtOnce() bool {
+	if x != nil {
+		return x.GrantsAtOnce
+	}
+	return false
 }
 
 type RevokeEntitlementRequest struct {
@@ -2037,15 +2057,17 @@ const file_grantd_v1_elevation_proto_rawDesc = "" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12.\n" +
 	"\x04time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12!\n" +
-	"\fstored_group\x18\x04 \x01(\tR\vstoredGroup\"\x8f\x01\n" +
+	"\fstored_group\x18\x04 \x01(\tR\vstoredGroup\"\xb5\x01\n" +
 	"\x18CreateEntitlementRequest\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x128\n" +
 	"\ventitlement\x18\x02 \x01(\v2\x16.grantd.v1.EntitlementR\ventitlement\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"\x8f\x01\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\x12$\n" +
+	"\x0egrants_at_once\x18\x04 \x01(\bR\fgrantsAtOnce\"\xb5\x01\n" +
 	"\x18UpdateEntitlementRequest\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x128\n" +
 	"\ventitlement\x18\x02 \x01(\v2\x16.grantd.v1.EntitlementR\ventitlement\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"w\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\x12$\n" +
+	"\x0egrants_at_once\x18\x04 \x01(\bR\fgrantsAtOnce\"w\n" +
 	"\x18RevokeEntitlementRequest\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12 \n" +
 	"\ventitlement\x18\x02 \x01(\tR\ventitlement\x12\x16\n" +

@@ -116,7 +116,7 @@ func TestExemptionDoesNotReachARemovedRequester(t *testing.T) {
 		t.Run(requesters, func(t *testing.T) {
 			f := newApplyFixture(t)
 			const format = fileHeader + "groups: [{name: g}]\ndeny_rules: [{name: r, resource: a, actions: read, except_groups: g}]\n" +
-				"entitlements: [{name: e, resource: a, actions: read, requesters: {subjects: [%s]}}]\n"
+				"entitlements: [{name: e, resource: a, required_approvals: 0, actions: read, requesters: {subjects: [%s]}}]\n"
 			f.applyFile(fmt.Sprintf(format, "u0, u1"), "")
 			_, err := f.connectAs("u0").RequestAccess(t.Context(), &pb.RequestAccessRequest{Entitlement: "e", Justification: "a test"})
 			testutil.RequireNoError(t, err)

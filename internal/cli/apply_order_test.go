@@ -102,7 +102,8 @@ func TestPrunedGroupEndsBeforeItsDenyRuleMoves(t *testing.T) {
 
 func TestDenyRuleOutlastsTheAccessOfARemovedRequester(t *testing.T) {
 	f := newApplyFixture(t)
-	const format = "owner: x\ndefault_ttl: 1d\nentitlements: [{name: e, resource: a, actions: read, requesters: {subjects: [%s]}}]\n"
+	const format = "owner: x\ndefault_ttl: 1d\n" +
+		"entitlements: [{name: e, resource: a, required_approvals: 0, actions: read, requesters: {subjects: [%s]}}]\n"
 	f.applyFile(fmt.Sprintf(format, "u0"), "")
 	_, err := f.connectAs("u0").RequestAccess(t.Context(), &pb.RequestAccessRequest{Entitlement: "e", Justification: "a test"})
 	testutil.RequireNoError(t, err)

@@ -48,7 +48,8 @@ func TestDeletedGroupOfAnotherOwnerDoesNotBlockAFile(t *testing.T) {
 	for name, items := range map[string]string{
 		"grant":       "- {group: o, actions: read, resource: b}",
 		"membership":  "groups: [{name: g}]\nmemberships: [{group: g, member_group: o}, {group: o, subject: u2}]",
-		"entitlement": "entitlements: [{name: e, resource: c, actions: read, requesters: {subjects: [%[1]s], stored_groups: o}}]",
+		"entitlement": "entitlements: [{name: e, resource: c, actions: read, required_approvals: 0,\n" +
+			"  requesters: {subjects: [%[1]s], stored_groups: o}}]",
 		"condition":   "conditions: [{name: c, expression: 'true', required_groups: o}]",
 		"deny rule": "- {subject: u0, actions: read, resource: b, ttl: 9d}\n" +
 			"deny_rules: [{name: r, actions: read, resource: b, except_groups: o}]",
@@ -120,7 +121,7 @@ func TestOmittedEntitlementDoesNotKeepItsFormerTerms(t *testing.T) {
 	f.reuseSubject("lead")
 	const format = fileHeader + "groups: [{name: g}]\nmemberships: [{group: g, subject: [%s]}]\n" +
 		"entitlements: [{name: e, resource: a, actions: read, requesters: {stored_groups: g}%s}]"
-	f.applyFile(fmt.Sprintf(format, "u0", ""), "")
+	f.applyFile(fmt.Sprintf(format, "u0", immediateTerms), "")
 	next := fmt.Sprintf(format, "u0, u1", approvalTerms)
 	f.expectCommand(2, next, "apply -", "entitlement e is omitted")
 	f.requestAccess("u1")
@@ -141,6 +142,8 @@ func (f *applyFixture) isAllowedAfterInterruption(previous, next string, stepCou
 	return response.Allowed
 }
 
+const immediateTerms = ", required_approvals: 0"
+
 const setEntitlementFormat = fileHeader + "action_sets: [{name: s, actions: [%s]}]\n" +
 	"entitlements: [{name: e, resource: a, action_sets: s, requesters: {subjects: u0}%s}]\n"
 
@@ -149,16 +152,16 @@ func TestWiderDefinitionFollowsTheStricterTermsOfAnEntitlement(t *testing.T) {
 	const setRule = "deny_rules: [{name: r, resource: b, action_sets: s}]"
 	formatFile := func(actions, terms string) string { return fmt.Sprintf(setEntitlementFormat, actions, terms) }
 	for name, files := range map[string][2]string{
-		"wider set":    {formatFile("read", ""), formatFile("read, write", approvalTerms)},
-		"disjoint set": {formatFile("read", ""), formatFile("write", approvalTerms)},
-		"narrower set": {formatFile("read, write", approvalTerms), formatFile("read, list", "")},
-		"denied set":   {formatFile("read", "") + setRule, formatFile("read, write", approvalTerms) + setRule},
+		"wider set":    {formatFile("read", immediateTerms), formatFile("read, write", approvalTerms)},
+		"disjoint set": {formatFile("read", immediateTerms), formatFile("write", approvalTerms)},
+		"narrower set": {formatFile("read, write", approvalTerms), formatFile("read, list", immediateTerms)},
+		"denied set":   {formatFile("read", immediateTerms) + setRule, formatFile("read, write", approvalTerms) + setRule},
 		"moved rule": {
-			formatFile("write", "") + fmt.Sprintf(rule, "write"),
+			formatFile("write", immediateTerms) + fmt.Sprintf(rule, "write"),
 			formatFile("write", approvalTerms) + "deny_rules: [{name: r, resource: b, actions: write}]",
 		},
 		"narrower rule": {
-			formatFile("write", "") + fmt.Sprintf(rule, "list, write"), formatFile("write", approvalTerms) + fmt.Sprintf(rule, "list"),
+			formatFile("write", immediateTerms) + fmt.Sprintf(rule, "list, write"), formatFile("write", approvalTerms) + fmt.Sprintf(rule, "list"),
 		},
 	} {
 		for stepCount := range 4 {

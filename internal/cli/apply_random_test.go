@@ -44,7 +44,8 @@ func drawConfiguration(random *rand.Rand) (content string, groups []string) {
 		return "name: rule, resource: a, " + drawText(actions...) + drawText("", ", except_groups: "+drawText(groups...))
 	})
 	addSection("entitlements", random.IntN(2), func(int) string {
-		return "name: access, resource: a, requesters: {stored_groups: " + drawText(groups...) + "}, " + drawText(actions...)
+		return "name: access, resource: a, required_approvals: 0, requesters: {stored_groups: " + drawText(groups...) + "}, " +
+			drawText(actions...)
 	})
 	addSection("roles", random.IntN(2), func(int) string {
 		return "role: issuer, subject: u1, scopes: [{resource: " + drawText("a", "b") + ", max_ttl: " + drawText("1h", "2h") + "}]"

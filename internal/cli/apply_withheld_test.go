@@ -51,7 +51,7 @@ func (f *applyFixture) countRights() (count int) {
 
 const leaverFile = fileHeader + `roles: [{role: admin, subject: "user:alice"}]
 groups: [{name: g, admins: {subjects: "user:alice"}}]
-entitlements: [{name: e, resource: a, actions: read, requesters: {subjects: ["user:alice", "user:bob"]}}]
+entitlements: [{name: e, resource: a, required_approvals: 0, actions: read, requesters: {subjects: ["user:alice", "user:bob"]}}]
 memberships: [{group: g, subject: "user:alice"}]
 grants: [{subject: "user:alice", resource: a, actions: read}]
 `

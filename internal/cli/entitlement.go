@@ -50,6 +50,7 @@ func newEntitlementCreateCommand() *cobra.Command {
 		if err := settings.applyTo(definition); err != nil {
 			return nil, err
 		}
+		request.GrantsAtOnce = flags.Changed("approvals")
 		return c.CreateEntitlement(ctx, request)
 	})
 }

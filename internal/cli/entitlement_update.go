@@ -17,7 +17,7 @@ func newEntitlementUpdateCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "update ENTITLEMENT",
 		Short: "Change an entitlement",
-		Long: "Change an entitlement. What no flag names stays as it is. Running access ends only for removed requesters.\n" +
+		Long: "Change an entitlement. What no flag names stays as it is. Running access ends only for removed requesters and delegates.\n" +
 			"Pending requests end if the update removes anything, lowers --max-ttl or --approval-timeout, or raises --approvals.",
 		Example: "  grantd entitlement update orders-db --add-approver user:carol --max-ttl 1h",
 	}
@@ -56,6 +56,7 @@ func newEntitlementUpdateCommand() *cobra.Command {
 		if err := settings.applyTo(request.Entitlement); err != nil {
 			return nil, err
 		}
+		request.GrantsAtOnce = flags.Changed("approvals")
 		return c.UpdateEntitlement(ctx, request)
 	})
 }

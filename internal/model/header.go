@@ -12,3 +12,7 @@ const UnscopedRolesHeader = "grantd-allows-unscoped-roles"
 
 // ReadsExclusionsHeader is the gRPC header by which a caller states that it reads the exclusions and the denied actions of a lookup.
 const ReadsExclusionsHeader = "grantd-reads-exclusions"
+
+// GrantsAtOnceHeader is the gRPC header that has the effect of grants_at_once for each entitlement of a call.
+// A node of version 0.5.0 ignores it, but would refuse that field.
+const GrantsAtOnceHeader = "grantd-grants-at-once"

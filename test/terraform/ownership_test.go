@@ -122,7 +122,8 @@ func checkAuthority(w *workspace) {
 	w.runGrantd("role add svc:issuer issuer --scope a --max-ttl 2h")
 	w.runGrantd("action-set put reader read")
 	w.environment = []string{"GRANTD_CERT_FILE=" + certificate + ".crt", "GRANTD_KEY_FILE=" + certificate + ".key"}
-	const format = `resource "grantd_entitlement" "e" {; name = "e"; resource = %q; %s; requesters = { subjects = ["u0"] };};`
+	const format = `resource "grantd_entitlement" "e" {; name = "e"; resource = %q; %s; requesters = { subjects = ["u0"] };` +
+		`required_approvals = 0;};`
 	w.writeResources(format, "a", `actions = ["read"]`)
 	w.applyConfiguration()
 	w.writeResources(format, "b", `action_sets = ["reader"]`)
@@ -134,8 +135,11 @@ func checkAuthority(w *workspace) {
 }
 
 func checkRemovedRequester(w *workspace) {
-	const format = `resource "grantd_entitlement" "r" {; name = "r"; resource = "a"; actions = ["read"]; requesters = { subjects = %s };};` +
+	const format = `resource "grantd_entitlement" "r" {; name = "r"; resource = "a"; actions = ["read"]; requesters = { subjects = %s };` +
+		`required_approvals = 0;};` +
 		`resource "grantd_role" "r" {; role = "checker"; subject = "svc:gateway";};`
+	w.writeResources(strings.Replace(format, "required_approvals = 0;", "", 1), `["u0", "u1"]`)
+	w.runTofu(exitError, "plan", "required_approvals is missing")
 	w.writeResources(format, `["u0", "u1"]`)
 	w.applyConfiguration()
 	w.writeResources(format, `["u0"]`)

@@ -92,7 +92,8 @@ func TestKnownIssueTaintedGroupGivesItsRightsToTheNextUserOfASubject(t *testing.
 
 func TestOmittedUpdateEndsTheFormerEntitlement(t *testing.T) {
 	w := newServerWorkspace(t)
-	const format = `resource "grantd_entitlement" "e" {; name = "e"; resource = %q; actions = ["read"]; requesters = { subjects = [%s] };};`
+	const format = `resource "grantd_entitlement" "e" {; name = "e"; resource = %q; actions = ["read"]; requesters = { subjects = [%s] };` +
+		`required_approvals = 0;};`
 	w.writeResources(format, "a", `"alice", "former"`)
 	w.applyAndReuseAlice()
 	w.writeResources(format, "b", `"alice"`)

@@ -148,7 +148,7 @@ var entitlementCreationForm = formHandler{
 			return nil, err
 		}
 		return p.elevation.CreateEntitlement(p.request.Context(),
-			&pb.CreateEntitlementRequest{OperationId: operationID, Entitlement: definition, Reason: p.getReason()})
+			&pb.CreateEntitlementRequest{OperationId: operationID, Entitlement: definition, Reason: p.getReason(), GrantsAtOnce: true})
 	},
 }
 
@@ -202,7 +202,7 @@ var entitlementUpdateForm = formHandler{
 			return nil, err
 		}
 		result, err := p.elevation.UpdateEntitlement(p.request.Context(),
-			&pb.UpdateEntitlementRequest{OperationId: operationID, Entitlement: definition, Reason: p.getReason()})
+			&pb.UpdateEntitlementRequest{OperationId: operationID, Entitlement: definition, Reason: p.getReason(), GrantsAtOnce: true})
 		if isAboutField(err, "entitlement.revision") {
 			err = replaceMessage(err,
 				"This entitlement was changed while the form was open. Nothing was saved. Check the form, and save it again.")

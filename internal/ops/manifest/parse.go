@@ -246,6 +246,9 @@ func (p *parser) parseItems(kind *Kind, node *yaml.Node) (items []Item) {
 	subjects := members["subject"]
 	delete(members, "subject")
 	p.setFields(message, members)
+	if err := CheckOmittedApprovals(item); err != nil && len(members) > 0 && members["required_approvals"] == nil {
+		p.errors.addError(node.Line, "%w", err)
+	}
 	if ttl := message.Descriptor().Fields().ByName("ttl"); ttl != nil && p.defaultTTL != nil &&
 		members["ttl"] == nil && members["expires_at"] == nil {
 		message.Set(ttl, protoreflect.ValueOfMessage(p.defaultTTL.ProtoReflect()))

@@ -87,3 +87,13 @@ func FuzzParseFile(f *testing.F) {
 		}
 	})
 }
+
+func TestFileMustStateThatAnEntitlementNeedsNoApproval(t *testing.T) {
+	for terms, isAccepted := range map[string]bool{
+		"": false, ", break_glass: false": false, ", approvers: {subjects: b}": false,
+		", required_approvals: 0": true, ", break_glass: true": true,
+	} {
+		_, err := parseContent("owner: x\nentitlements: [{name: e, resource: a, actions: read, requesters: {subjects: a}" + terms + "}]")
+		testutil.RequireEqual(t, "acceptance with the terms "+terms, err == nil, isAccepted)
+	}
+}

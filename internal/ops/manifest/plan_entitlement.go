@@ -1,6 +1,7 @@
 package manifest
 
 import (
+	"errors"
 	"slices"
 	"strings"
 
@@ -8,6 +9,7 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/model/writekind"
 	"polaris.example/grantd/internal/state/entity"
 )
 
@@ -15,6 +17,14 @@ const (
 	entitlementEffect      = "ends its pending requests and its running access"
 	removedRequesterEffect = "ends the pending requests and the running access of the requesters whom it removes"
 )
+
+// CheckOmittedApprovals takes an item whose declaration has no required_approvals. It refuses an entitlement that would then grant at once.
+func CheckOmittedApprovals(item Item) error {
+	if definition, _ := item.Spec.(*pb.Entitlement); writekind.NeedsGrantsAtOnce(definition) {
+		return errors.New("required_approvals is missing; require an approval, or set it to 0 to grant requests at once")
+	}
+	return nil
+}
 
 // entitlementUpdate is an update whose writes depend on the rest of the plan.
 type entitlementUpdate struct {
@@ -163,12 +173,12 @@ func intersectPrincipals(a, b *pb.Principals) *pb.Principals {
 }
 
 func (p *planner) addEntitlementCreation(change *Change, declared *pb.Entitlement) {
-	request := &pb.CreateEntitlementRequest{Entitlement: declared}
+	request := &pb.CreateEntitlementRequest{Entitlement: declared, GrantsAtOnce: writekind.NeedsGrantsAtOnce(declared)}
 	p.addWrite(phaseAuthorize, change, &pb.Write{Operation: &pb.Write_CreateEntitlement{CreateEntitlement: request}})
 }
 
 func (p entitlementUpdater) addEntitlementUpdate(target phase, change *Change, updated *pb.Entitlement) {
-	request := &pb.UpdateEntitlementRequest{Entitlement: updated}
+	request := &pb.UpdateEntitlementRequest{Entitlement: updated, GrantsAtOnce: writekind.NeedsGrantsAtOnce(updated)}
 	p.addWrite(target, change, &pb.Write{Operation: &pb.Write_UpdateEntitlement{UpdateEntitlement: request}})
 }
 

@@ -16,12 +16,17 @@ import (
 
 // validateSelectors refuses an empty value for a field whose omission means "all". The decoded
 // message cannot tell the two apart, and an empty value is usually a variable that was not set.
-// data must be the JSON from which message was decoded. An access request that omits its actions gets all_actions.
+// data must be the JSON from which message was decoded. An access request that omits its actions gets all_actions,
+// and an entitlement that spells out 0 approvals gets grants_at_once.
 func validateSelectors(data []byte, message proto.Message) *apierror.Error {
 	switch message := message.(type) {
 	case *pb.RequestAccessRequest:
 		message.AllActions = len(message.Actions) == 0
 		return refuseEmptyFields(data, message, "resource", "actions", "max_access")
+	case *pb.CreateEntitlementRequest:
+		message.GrantsAtOnce = message.GrantsAtOnce || hasZeroApprovals(data, message, message.Entitlement)
+	case *pb.UpdateEntitlementRequest:
+		message.GrantsAtOnce = message.GrantsAtOnce || hasZeroApprovals(data, message, message.Entitlement)
 	case *pb.ListGrantsRequest:
 		return refuseEmptyFields(data, message, "subject", "resource", "parent_grant_id", "group", "covered_path", "action",
 			"action_set", "issuer", "owner")
@@ -60,9 +65,20 @@ func validateSelectors(data []byte, message proto.Message) *apierror.Error {
 	return nil
 }
 
+// hasZeroApprovals reports whether data, from which request with definition was decoded, sets required_approvals to 0.
+func hasZeroApprovals(data []byte, request proto.Message, definition *pb.Entitlement) bool {
+	if !writekind.NeedsGrantsAtOnce(definition) {
+		return false
+	}
+	value := findJSONField(findJSONField(data, request, "entitlement"), definition, "required_approvals")
+	return value != nil && string(value) != "null"
+}
+
 // hasSelectors reports whether validateSelectors has a case for the request of write. It spares other batches a second decoding.
 func hasSelectors(write *pb.Write) bool {
-	return write.GetRequestAccess() != nil || write.GetAddRole() != nil || write.GetRemoveRole() != nil
+	definition, _ := writekind.GetDefinition(write)
+	return writekind.NeedsGrantsAtOnce(definition) || write.GetRequestAccess() != nil || write.GetAddRole() != nil ||
+		write.GetRemoveRole() != nil
 }
 
 func validateBatchSelectors(data []byte, batch *pb.BatchWriteRequest) *apierror.Error {

@@ -40,10 +40,11 @@ func (v *batchValidator) validateWrite(ctx context.Context, write *pb.Write) *ap
 	format := summary.GetClusterFormat()
 	omissionFailure := cmp.Or(resolveOmittedActions(ctx, format, write.GetRequestAccess()),
 		checkOmittedScopes(ctx, format, write.GetAddRole()))
+	grantsAtOnce := takeGrantsAtOnce(ctx, write)
 	if failure := state.ValidateRetry(write); failure != nil {
 		return failure
 	}
-	if !v.putsForbiddenCondition(summary, write) && cmp.Or(omissionFailure, validateAgainstState(summary, write)) == nil {
+	if !v.putsForbiddenCondition(summary, write) && cmp.Or(omissionFailure, validateAgainstState(summary, write, grantsAtOnce)) == nil {
 		return nil
 	}
 	if failure := v.confirmState(ctx); failure != nil {
@@ -53,7 +54,7 @@ func (v *batchValidator) validateWrite(ctx context.Context, write *pb.Write) *ap
 		// A node of an earlier release has accepted the first attempt, or apply refuses the write and records that refusal.
 		return state.CheckFormat(v.confirmed, write)
 	}
-	return cmp.Or(omissionFailure, validateAgainstState(v.confirmed, write))
+	return cmp.Or(omissionFailure, validateAgainstState(v.confirmed, write, grantsAtOnce))
 }
 
 // confirmState sets confirmed and retries, with one read for the whole call.
@@ -94,6 +95,7 @@ func (v *batchValidator) putsForbiddenCondition(summary *tables.Summary, write *
 		!summary.Access.IsAuthorized(v.caller, access.PutCondition, access.Cluster)
 }
 
-func validateAgainstState(summary *tables.Summary, write *pb.Write) *apierror.Error {
-	return cmp.Or(state.ValidateFirstAttempt(summary, write), state.CheckFormat(summary, write))
+func validateAgainstState(summary *tables.Summary, write *pb.Write, grantsAtOnce bool) *apierror.Error {
+	return cmp.Or(state.ValidateFirstAttempt(summary, write), state.CheckFormat(summary, write),
+		checkOmittedApprovals(summary, write, grantsAtOnce))
 }
