@@ -218,15 +218,25 @@ func (r *Replica) runTicker() {
 
 // Stop hands over leadership, returns the leases and closes the disk.
 func (r *Replica) Stop() error {
-	r.runEvent(r.node.BeginStop)
+	// A leader whose peers stop too loses its quorum during the handover, and then reports no released index.
+	var released storage.Position
+	recordReleased := func() {
+		index := r.node.GetReleasedIndex()
+		if hash, isRetained := r.disk.GetHash(index); isRetained && index > 0 {
+			released = storage.Position{Index: index, Hash: hash}
+		}
+	}
+	r.runEvent(func() { recordReleased(); r.node.BeginStop() })
 	canStop := false
 	for start := time.Now(); time.Since(start) < handoverTimeout; time.Sleep(protocol.FlushInterval) {
-		if !r.runEvent(func() { canStop = r.node.CanStop() }) || canStop {
+		if !r.runEvent(func() { recordReleased(); canStop = r.node.CanStop() }) || canStop {
 			break
 		}
 	}
 	r.runEvent(func() {
-		r.finalReleasedIndex.Store(r.node.GetReleasedIndex())
+		if recordReleased(); r.disk.ContainsPosition(released) {
+			r.finalReleasedIndex.Store(released.Index)
+		}
 		r.cancel(errStopped)
 	})
 	transportError := r.transport.Close()

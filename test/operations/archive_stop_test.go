@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 	"testing"
 
+	"golang.org/x/sync/errgroup"
+
 	"polaris.example/grantd/internal/dev/devcluster"
 	"polaris.example/grantd/internal/replica/logarchive"
 	"polaris.example/grantd/test/harness"
@@ -27,5 +29,29 @@ func TestGracefulStopArchivesTheReleasedEntries(t *testing.T) {
 		harness.RequireNoError(t, writer.Close())
 		harness.RequireNoError(t, cluster.Start(t.Context(), node))
 		harness.RequireNoError(t, cluster.WaitUntilReady(t.Context(), node))
+	}
+}
+
+func TestLeaderArchivesTheReleasedEntriesIfAllVotersStopTogether(t *testing.T) {
+	harness.RequireAvailableDisk(t)
+	cluster := harness.StartCluster(t, devcluster.Options{RoundTrips: harness.ShortRoundTrips})
+	issueGrant(t, "user:alice", "--ttl", "1h", "--directory", cluster.Directory)
+	status, err := cluster.GetStatus(t.Context(), "a1")
+	harness.RequireNoError(t, err)
+	leader := status.Leader
+	issueGrant(t, "user:bob", "--ttl", "1h", "--directory", cluster.Directory, "--node", leader)
+	status, err = cluster.GetStatus(t.Context(), leader)
+	harness.RequireNoError(t, err)
+	var stops errgroup.Group
+	for _, node := range devcluster.Voters {
+		stops.Go(func() error { return cluster.Stop(t.Context(), node) })
+	}
+	harness.RequireNoError(t, stops.Wait())
+	header, err := logarchive.FindNewestHeader(
+		logarchive.OpenDirectory(filepath.Join(cluster.Directory, "nodes", leader, "data", "log.archive")),
+	)
+	harness.RequireNoError(t, err)
+	if lastIndex := header.Last.Index; lastIndex < status.ReleasedIndex {
+		t.Errorf("the archive of the leader %s ends at index %d, expected at least %d", leader, lastIndex, status.ReleasedIndex)
 	}
 }

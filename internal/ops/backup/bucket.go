@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bufio"
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -69,7 +70,10 @@ func (u *uploader) checkNewestGeneration(localNumbers []int) error {
 	if number < localNumbers[0] || slices.Contains(localNumbers, number) {
 		local, err := readManifest(os.DirFS(getGenerationPath(u.directory, max(number, localNumbers[0]))))
 		isSameHistory := local.Backup.ClusterID == remote.Backup.ClusterID && local.Backup.HistoryID == remote.Backup.HistoryID
-		if err != nil || isSameHistory && (number < localNumbers[0] || local.CreatedAt.Equal(remote.CreatedAt)) {
+		// A rebuilt manifest has no time.
+		isSameBackup := local.CreatedAt.Equal(remote.CreatedAt) ||
+			local.CreatedAt.IsZero() && bytes.Equal(local.Backup.LogHash, remote.Backup.LogHash)
+		if err != nil || isSameHistory && (number < localNumbers[0] || isSameBackup) {
 			return err
 		}
 	}

@@ -110,6 +110,9 @@ func Follow(ctx context.Context, cluster Cluster, options FollowOptions) (err er
 		return err
 	}
 	defer lock.Close()
+	if err := f.rebuildManifests(); err != nil {
+		return err
+	}
 	if err := f.openNewestGeneration(); err != nil {
 		return err
 	}
@@ -202,6 +205,17 @@ func isPermanentError(err error) bool {
 	return errors.Is(err, errOtherHistory) || errors.Is(err, errForeignPrefix) || isRefusal && refusal.Reason == apierror.PermissionDenied
 }
 
+// rebuildManifests fails only for the newest generation, whose manifest identifies the history that the directory continues.
+func (f *follower) rebuildManifests() error {
+	numbers, err := listGenerations(os.DirFS(f.Directory))
+	for _, number := range numbers {
+		if err = rebuildManifest(getGenerationPath(f.Directory, number)); err != nil {
+			f.Logger.Error("a generation is damaged", "error", err)
+		}
+	}
+	return err
+}
+
 func (f *follower) openNewestGeneration() error {
 	numbers, err := listGenerations(os.DirFS(f.Directory))
 	if err != nil || len(numbers) == 0 {
@@ -282,9 +296,12 @@ func (f *follower) verifyCurrentGeneration(context.Context) error {
 		return nil
 	}
 	path, backup, last := getGenerationPath(f.Directory, f.currentNumber), f.current.Backup, f.current.getLastPosition()
-	damageCount := f.getDamageCount()
+	damageCount, stored := f.getDamageCount(), f.current.manifest
 	f.mutex.Unlock()
 	err := verifyGeneration(path, backup, last)
+	if damage := verifyManifestFile(filepath.Join(path, manifestName)); damage != nil {
+		err = errors.Join(err, damage, writeManifest(path, stored))
+	}
 	f.mutex.Lock()
 	if f.isVerified, f.verifiedDamageCount = true, damageCount; err != nil {
 		f.Logger.Error("the newest generation cannot be restored", "path", path, "error", err)

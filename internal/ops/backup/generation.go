@@ -71,14 +71,31 @@ func createGeneration(ctx context.Context, cluster Cluster, path string) (*gener
 	if err != nil {
 		return nil, err
 	}
-	encoded, err := json.MarshalIndent(manifest{description, time.Now()}, "", "  ")
-	if err == nil {
-		err = durable.WriteFile(filepath.Join(path, manifestName), bytes.NewReader(encoded))
-	}
-	if err != nil {
+	if err := writeManifest(path, manifest{description, time.Now()}); err != nil {
 		return nil, err
 	}
 	return openGeneration(path)
+}
+
+func writeManifest(path string, content manifest) error {
+	encoded, err := json.MarshalIndent(content, "", "  ")
+	if err != nil {
+		return err
+	}
+	return durable.WriteFile(filepath.Join(path, manifestName), bytes.NewReader(encoded))
+}
+
+// rebuildManifest derives a lost or damaged manifest from the backup of the generation at path. Its CreatedAt is then zero.
+func rebuildManifest(path string) error {
+	_, damage := readManifest(os.DirFS(path))
+	if damage == nil {
+		return nil
+	}
+	report, err := Verify(Input{BackupPath: filepath.Join(path, backupName)}, "")
+	if err != nil {
+		return fmt.Errorf("%s has neither an intact manifest nor an intact backup, so move it away: %w", path, errors.Join(damage, err))
+	}
+	return writeManifest(path, manifest{Backup: report.Description})
 }
 
 func readManifest(generation fs.FS) (stored manifest, err error) {

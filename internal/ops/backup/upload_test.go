@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io/fs"
 	"net/http"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -69,6 +71,7 @@ func TestUpload(t *testing.T) {
 		"a new directory continues the bucket":      checkNewDirectory,
 		"a new directory copies during an outage":   checkNewDirectoryDuringOutage,
 		"a new directory fills an audit gap":        checkAuditGapIsFilled,
+		"a lost manifest stops no upload":           checkLostManifest,
 		"another cluster is refused":                checkOtherCluster,
 		"a late completion replaces no part":        checkLateCompletion,
 		"only a stored index is reported":           checkCopiedIndex,
@@ -170,6 +173,12 @@ func checkFailedBackupUpload(s *uploadScenario) {
 		requireErrorText(s.T, s.follow(), "upload", backupName)
 		s.requireCurrentBucket()
 	}
+}
+
+func checkLostManifest(s *uploadScenario) {
+	testutil.RequireNoError(s, os.Remove(filepath.Join(getGenerationPath(s.options.Directory, 1), manifestName)))
+	s.issueGrant("alice")
+	s.requireUpload()
 }
 
 func checkNewDirectory(s *uploadScenario) {
