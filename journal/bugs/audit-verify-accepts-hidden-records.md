@@ -3,5 +3,5 @@
 - **Found by:** a model that tested version 0.5.0.
 - **Symptom:** after someone had cleared a segment's filter and updated its checksums, `audit verify --last-hash` succeeded, and searches of the copy and of a restored cluster omitted its records.
 - **Cause:** no hash covers the filter or the header, and only the records were verified.
-- **Fix:** `VerifySummary` requires that the filter has the search keys of each record, and that the header covers its sequence and time. `audit verify`, `audit export`, `backup verify` and the restore call it. Comparing with a rebuilt segment was rejected, because the filters of earlier versions have fewer keys. For that reason, the keys and flags that only past lookups use are not verified. The ends of cascades do not follow from the records, and the manual says so.
-- **Test:** `TestVerificationRefusesASegmentThatHidesItsRecords`.
+- **Fix:** `VerifySummary` requires that the filter has the search keys of each record, and that the header covers its sequence and time. `audit verify`, `audit export`, `backup verify` and the restore call it. Comparing with a rebuilt segment was rejected, because the filters of earlier versions have fewer keys. If the header says that the segment has the keys of past lookups, those that version 0.5.0 added are required too, and so are the header's flags. The ends of cascades do not follow from the records, and the manual says so.
+- **Test:** `TestVerificationRefusesASegmentThatHidesItsRecords`, `TestVerificationRefusesAHeaderThatHidesAChangeOfPolicy`, `TestSummaryMustShowEachGrantToPastLookups`.

@@ -59,10 +59,26 @@ func TestFollowReplacesADamagedGeneration(t *testing.T) {
 	}
 }
 
+func TestFollowRebuildsALostManifest(t *testing.T) {
+	t.Parallel()
+	for _, damage := range []func(string) error{os.Remove, func(path string) error { return os.Truncate(path, 10) }} {
+		v, directory := newTestVoter(t, 1), t.TempDir()
+		v.followOnce(directory)
+		expected, err := readManifest(os.DirFS(getGenerationPath(directory, 1)))
+		testutil.RequireNoError(t, errors.Join(err, damage(filepath.Join(getGenerationPath(directory, 1), manifestName))))
+		v.issueGrant("alice")
+		v.followOnce(directory)
+		v.requireCurrentCopy(directory, 1, 2)
+		actual, err := readManifest(os.DirFS(getGenerationPath(directory, 1)))
+		testutil.RequireNoError(t, err)
+		testutil.RequireEqual(t, "the described backup", fmt.Sprint(actual.Backup), fmt.Sprint(expected.Backup))
+	}
+}
+
 func TestRunningFollowerReplacesAGenerationThatLostAFile(t *testing.T) {
 	t.Parallel()
 	v := newTestVoter(t, 1)
-	for _, pattern := range []string{backupName, "0000000001-*.entries", "0000000002-*.entries"} {
+	for _, pattern := range []string{backupName, manifestName, "0000000001-*.entries", "0000000002-*.entries"} {
 		f := &follower{FollowOptions: newFollowOptions(t.TempDir()), cluster: v}
 		testutil.RequireNoError(t, f.openNewestGeneration())
 		t.Cleanup(func() { f.current.closeLog() })
@@ -241,7 +257,7 @@ func TestVerificationRefusesASegmentThatHidesItsRecords(t *testing.T) {
 	}
 }
 
-func TestKnownIssueVerificationAcceptsAHeaderThatHidesAChangeOfPolicy(t *testing.T) {
+func TestVerificationRefusesAHeaderThatHidesAChangeOfPolicy(t *testing.T) {
 	t.Parallel()
 	v, directory := newTestVoter(t, 1), t.TempDir()
 	v.runWrite(`put_deny_rule {name: "freeze" resource: "docs" actions: "read" ttl {seconds: 3600}}`)
@@ -258,10 +274,6 @@ func TestKnownIssueVerificationAcceptsAHeaderThatHidesAChangeOfPolicy(t *testing
 		testutil.RequireNoError(t, err)
 		return append(frame.Append(nil, encodedHeader), reader.Bytes()...)
 	})(paths[len(paths)-1]))
-	testutil.ExpectFailure(t, "was accepted", func() error {
-		if _, err := Verify(Input{BackupPath: directory}, ""); err == nil {
-			return errors.New("a header that hides a deny rule from past lookups was accepted")
-		}
-		return nil
-	})
+	_, err := Verify(Input{BackupPath: directory}, "")
+	requireErrorText(t, err, "hides a change of the policy")
 }

@@ -100,6 +100,8 @@ type filterBuilder struct {
 	hasPolicyChange bool
 	broadGrantsEnd  model.Time
 	blocks          [][filterBlockBytes]byte
+	// hasOnlyRequiredValidityKeys limits the keys of changes to those for past lookups that version 0.5.0 has added too.
+	hasOnlyRequiredValidityKeys bool
 }
 
 func (b *filterBuilder) reset() {
@@ -125,6 +127,12 @@ func (b *filterBuilder) addChange(change parsedChange) {
 	resource := change.resource
 	if change.hasWildcards {
 		resource = []byte(widenWildcards(model.Pattern{Text: string(resource), HasWildcards: true}))
+	}
+	if b.hasOnlyRequiredValidityKeys {
+		if change.kind != pb.Change_SUBJECT_REINSTATED {
+			b.addValidityKeys(change, resource)
+		}
+		return
 	}
 	if len(change.group) > 0 {
 		b.addKey(keyGroup, change.group)

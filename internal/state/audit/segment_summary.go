@@ -2,8 +2,11 @@ package audit
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
+
+	"google.golang.org/protobuf/proto"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
@@ -27,6 +30,7 @@ func VerifySummary(segment []byte, records []*wire.SegmentRecord) error {
 		}
 		filter = append(filter, block)
 	}
+	validity := &filterBuilder{hasOnlyRequiredValidityKeys: true}
 	for position, source := range records {
 		record := source.Record
 		floor := int64(model.TimeFromProto(record.TimeFloor))
@@ -36,6 +40,36 @@ func VerifySummary(segment []byte, records []*wire.SegmentRecord) error {
 		if !filter.coversRecord(source) {
 			return fmt.Errorf("its filter hides record %d from searches", record.Sequence)
 		}
+		if source.HasUnknownCascade && !header.HasUnknownCascade {
+			return fmt.Errorf("its header hides that record %d has an unknown cascade", record.Sequence)
+		}
+		if header.HasValidityKeys {
+			validity.addDecodedRecord(source)
+		}
+	}
+	return filter.verifyValidityKeys(header, validity)
+}
+
+// addDecodedRecord adds the changes of source, in the form in which a SegmentBuilder has read them.
+func (b *filterBuilder) addDecodedRecord(source *wire.SegmentRecord) {
+	record := proto.CloneOf(&pb.AuditRecord{Calls: source.Record.Calls})
+	OmitRepeatedFields(record)
+	b.floor = model.TimeFromProto(source.Record.TimeFloor)
+	(&eventScanner{filter: b, afterEvent: func() {}}).scanRecord(appendMessage(nil, record))
+	for _, end := range source.CascadeEnds {
+		b.addChange(parseChange(appendMessage(nil, end.Change), nil))
+	}
+}
+
+// verifyValidityKeys fails unless f and header show to a past lookup all that expected has.
+func (f storedFilter) verifyValidityKeys(header *wire.SegmentHeader, expected *filterBuilder) error {
+	if expected.hasPolicyChange && !header.HasPolicyChange || int64(expected.broadGrantsEnd) > header.BroadGrantsEndUnixNanos {
+		return errors.New("its header hides a change of the policy or a broad grant from past lookups")
+	}
+	for _, keys := range &expected.partitions {
+		if slices.ContainsFunc(keys, func(key uint64) bool { return !f.hasHash(key) }) {
+			return errors.New("its filter hides a record from past lookups")
+		}
 	}
 	return nil
 }
@@ -43,8 +77,10 @@ func VerifySummary(segment []byte, records []*wire.SegmentRecord) error {
 // storedFilter has the blocks of a segment's filter.
 type storedFilter [][]byte
 
-func (f storedFilter) hasKey(kind keyKind, value string) bool {
-	block, positions := locateKey(kind.hashKey(value), uint32(len(f)))
+func (f storedFilter) hasKey(kind keyKind, value string) bool { return f.hasHash(kind.hashKey(value)) }
+
+func (f storedFilter) hasHash(key uint64) bool {
+	block, positions := locateKey(key, uint32(len(f)))
 	return hasAllBits(f[block], positions)
 }
 
