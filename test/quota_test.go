@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/client"
 	"polaris.example/grantd/internal/config"
 	"polaris.example/grantd/internal/dev/devcluster"
 	"polaris.example/grantd/internal/ops/deployment"
@@ -64,8 +65,11 @@ func TestReplicasShortOfResourcesRefuseOnlyNewGrants(t *testing.T) {
 	waitForGrant("a1", "RESOURCES_LOW")
 	waitForGrant("a2", "<nil>")
 
+	retriedGrant := []string{"grant", "user:bob", "read", "db", "--ttl", "1h", "--node", "a2", "--operation-id", client.NewOperationID()}
+	admin.requireOutput(retriedGrant...)
 	restartNode("c1", math.MaxUint32, 1)
 	waitForGrant("a2", "low on a1, b1, c1")
+	admin.requireOutput(retriedGrant...)
 	admin.expectExit(1, "disk space is below its reserve", "doctor")
 	admin.expectExit(1, "memory is below its reserve", "doctor")
 	admin.requireOutput("check", "user:alice", "read", "db", "--node", "a1")

@@ -225,12 +225,19 @@ func (n *Node) Tick() {
 // Submit starts the validated writes of one call, at most 65,536 of them.
 // It calls done once, on the Node's thread, with released results or an error.
 func (n *Node) Submit(caller *wire.Caller, writes []*pb.Write, done func([]*pb.WriteResult, *apierror.Error)) {
+	n.SubmitWithRetries(caller, writes, nil, done)
+}
+
+// SubmitWithRetries is Submit for writes of which those in retries have a recorded outcome, so that no shortage refuses them.
+func (n *Node) SubmitWithRetries(
+	caller *wire.Caller, writes []*pb.Write, retries map[*pb.Write]bool, done func([]*pb.WriteResult, *apierror.Error),
+) {
 	if refusal := n.GetView().Refusal; refusal != nil || len(writes) == 0 {
 		done(nil, refusal)
 		return
 	}
-	if refusal := checkResources(n, writes); refusal != nil {
-		submitRevocations(n, caller, writes, refusal, done)
+	if refusal := checkResources(n, writes, retries); refusal != nil {
+		submitRevocations(n, caller, writes, retries, refusal, done)
 		return
 	}
 	n.forwarder.AddWrites(n.tick, caller, writes, done)

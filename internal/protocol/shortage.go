@@ -53,14 +53,15 @@ func surveyVoters(n *Node, isSelfLow bool, isPeerLow func(*peers.Peer) bool) (lo
 
 // checkResources refuses new grants if n is short of resources, or if every reachable majority has a voter that is.
 // A minority does not stop the others: it is a fault that the cluster must serve through.
-func checkResources(n *Node, writes []*pb.Write) *apierror.Error {
+func checkResources(n *Node, writes []*pb.Write, retries map[*pb.Write]bool) *apierror.Error {
 	lowNodes, hasHealthyMajority := surveyResources(n)
 	if n.resourcesLow {
 		lowNodes = []string{n.config.Node}
 	} else if hasHealthyMajority {
 		return nil
 	}
-	if len(lowNodes) == 0 || !slices.ContainsFunc(writes, writekind.AddsGrant) {
+	addsGrant := func(write *pb.Write) bool { return writekind.AddsGrant(write) && !retries[write] }
+	if len(lowNodes) == 0 || !slices.ContainsFunc(writes, addsGrant) {
 		return nil
 	}
 	return apierror.New(apierror.ResourcesLow,
@@ -69,12 +70,15 @@ func checkResources(n *Node, writes []*pb.Write) *apierror.Error {
 		strings.Join(lowNodes, ", "))
 }
 
-// submitRevocations starts the revocations of a call that checkResources has refused. Its other writes get refusal, because
-// they may depend on a refused one. A call that another replica can run in order fails as a whole, so that its client tries that one.
+// submitRevocations starts the revocations and the retries of a call that checkResources has refused.
+// Its other writes get refusal, because they may depend on a refused one.
+// A call that another replica can run in order fails as a whole, so that its client tries that one.
 func submitRevocations(
-	n *Node, caller *wire.Caller, writes []*pb.Write, refusal *apierror.Error, done func([]*pb.WriteResult, *apierror.Error),
+	n *Node, caller *wire.Caller, writes []*pb.Write, retries map[*pb.Write]bool,
+	refusal *apierror.Error, done func([]*pb.WriteResult, *apierror.Error),
 ) {
-	revocations := slices.DeleteFunc(slices.Clone(writes), func(write *pb.Write) bool { return !writekind.IsRevocation(write) })
+	isAdmitted := func(write *pb.Write) bool { return writekind.IsRevocation(write) || retries[write] }
+	revocations := slices.DeleteFunc(slices.Clone(writes), func(write *pb.Write) bool { return !isAdmitted(write) })
 	if _, hasHealthyMajority := surveyResources(n); hasHealthyMajority || len(revocations) == 0 {
 		done(nil, refusal)
 		return
@@ -86,7 +90,7 @@ func submitRevocations(
 		}
 		results := make([]*pb.WriteResult, len(writes))
 		for index, write := range writes {
-			if writekind.IsRevocation(write) {
+			if isAdmitted(write) {
 				results[index], remaining = remaining[0], remaining[1:]
 			} else {
 				results[index] = &pb.WriteResult{Error: refusal.ToProto()}

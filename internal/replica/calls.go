@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
@@ -74,13 +75,41 @@ func (r *Replica) requestRound(round uint64) {
 
 // Write runs validated writes in order, and returns their results once they are released.
 func (r *Replica) Write(ctx context.Context, caller *wire.Caller, writes []*pb.Write) ([]*pb.WriteResult, error) {
+	results, err := r.submitWrites(ctx, caller, writes, nil)
+	var refused []*pb.Write
+	if err != nil && apierror.From(err).Reason == apierror.ResourcesLow {
+		refused = writes
+	}
+	for index, result := range results {
+		if result.GetError().GetReason() == apierror.ResourcesLow {
+			refused = append(refused, writes[index])
+		}
+	}
+	if len(refused) == 0 {
+		return results, err
+	}
+	// A shortage must not refuse the retry of a write that has taken effect.
+	var retries map[*pb.Write]bool
+	readError := r.Read(ctx, caller, func(reader *queries.Reader, _ model.Interval) (err error) {
+		retries, err = reader.FindRetries(caller, &pb.BatchWriteRequest{Writes: refused})
+		return err
+	})
+	if readError != nil || !slices.ContainsFunc(refused, func(write *pb.Write) bool { return retries[write] }) {
+		return results, err
+	}
+	return r.submitWrites(ctx, caller, writes, retries)
+}
+
+func (r *Replica) submitWrites(
+	ctx context.Context, caller *wire.Caller, writes []*pb.Write, retries map[*pb.Write]bool,
+) ([]*pb.WriteResult, error) {
 	var results []*pb.WriteResult
 	failures := make(chan *apierror.Error, 1)
 	done := func(released []*pb.WriteResult, failure *apierror.Error) {
 		results = released
 		failures <- failure
 	}
-	if !r.submitEvent(func() { r.node.Submit(caller, writes, done) }) {
+	if !r.submitEvent(func() { r.node.SubmitWithRetries(caller, writes, retries, done) }) {
 		return nil, protocol.ErrStopping
 	}
 	select {

@@ -1,0 +1,8 @@
+# Below a reserve, the retry of a successful grant was reported as refused
+
+- **Found by:** a model that tested version 0.5.0.
+- **Symptom:** while most replicas were short of disk space or memory, the retry of a grant that allowed got `RESOURCES_LOW`.
+- **Cause:** the replica refused every call with a grant before anything looked for its operation ID.
+- **Fix:** after such a refusal, the replica looks for recorded outcomes with one linearizable read, and submits those writes again. Apply executes none of them.
+- **Cost:** one read for each call that a shortage refuses.
+- **Test:** `TestReplicasShortOfResourcesRefuseOnlyNewGrants`.
