@@ -47,6 +47,24 @@ func isProxied(address string) bool {
 // tcpDialer is shared, so that a new Client does not repeat a slow DNS lookup.
 var tcpDialer dialer.Dialer
 
+// ResolveEndpoints waits, for at most Config.CallTimeout, until DNS has answered for one endpoint. A short-lived
+// program calls it first, because its first call counts a replica as unreachable if the lookup takes over 5 s.
+func (c *Client) ResolveEndpoints(ctx context.Context) error {
+	var addresses []string
+	for _, endpoint := range c.config.Endpoints {
+		if c.config.Dial != nil || isProxied(endpoint.Address) {
+			return nil
+		}
+		addresses = append(addresses, endpoint.Address)
+	}
+	ctx, cancel := c.applyCallTimeout(ctx)
+	defer cancel()
+	if err := tcpDialer.WaitForAnyAddress(ctx, addresses); err != nil {
+		return newError(ReasonUnreachable, "%v", err)
+	}
+	return nil
+}
+
 // newGRPCConnection returns an idle connection to the replica.
 func (r *replica) newGRPCConnection(options []grpc.DialOption) (*grpc.ClientConn, error) {
 	// gRPC uses a proxy only with its own dialer.

@@ -116,7 +116,10 @@ func newClientCommand(command *cobra.Command, run func(context.Context, *session
 		ctx, stop := withStopSignals(command)
 		defer stop()
 		context.AfterFunc(ctx, stop)
-		err = run(ctx, s)
+		// The lookups continue, and a long-running command must outlast an outage of DNS.
+		if err = s.client.ResolveEndpoints(ctx); err == nil || command.Annotations[longRunningAnnotation] != "" {
+			err = run(ctx, s)
+		}
 		if apiError, found := errors.AsType[*apierror.Error](err); found && s.isJSON {
 			return errors.Join(err, s.printJSON(apiError.ToProto()))
 		}

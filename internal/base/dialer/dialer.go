@@ -57,6 +57,29 @@ func (d *Dialer) DialContext(ctx context.Context, address string) (net.Conn, err
 	return nil, err
 }
 
+// WaitForAnyAddress returns once one of addresses can be dialed without waiting for a lookup, or all their lookups have failed.
+// It fails only if ctx ends first.
+func (d *Dialer) WaitForAnyAddress(ctx context.Context, addresses []string) error {
+	failures := make(chan error, len(addresses))
+	for _, address := range addresses {
+		host, _, err := net.SplitHostPort(address)
+		_, parseError := netip.ParseAddr(host)
+		if _, isKnown := d.addressesByHost.Load(host); isKnown || err != nil || host == "" || parseError == nil {
+			return nil
+		}
+		go func() {
+			_, err := d.resolveHost(ctx, host)
+			failures <- err
+		}()
+	}
+	for range addresses {
+		if err := <-failures; err == nil || ctx.Err() != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (d *Dialer) resolveHost(ctx context.Context, host string) ([]string, error) {
 	results := d.lookups.DoChan(host, func() (any, error) { return nil, d.refreshAddresses(host) })
 	var timeout <-chan time.Time

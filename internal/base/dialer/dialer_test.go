@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"testing"
+	"time"
 
 	"polaris.example/grantd/internal/base/testutil"
 )
@@ -47,4 +48,27 @@ func TestFailedFirstLookupIsReported(t *testing.T) {
 	if _, err := d.DialContext(t.Context(), "a1.invalid:1"); !errors.Is(err, errLookup) {
 		t.Errorf("DialContext returned %v, expected %v", err, errLookup)
 	}
+}
+
+func TestWaitForAnyAddressOutlastsASlowLookup(t *testing.T) {
+	testutil.RunInBubble(t, func(t *testing.T) {
+		const lookupDuration = 10 * time.Second
+		d := &Dialer{LookupHost: func(_ context.Context, host string) ([]string, error) {
+			if host == "absent.invalid" {
+				return nil, errors.New("no such host")
+			}
+			time.Sleep(lookupDuration)
+			return []string{"127.0.0.1"}, nil
+		}}
+		start, addresses := time.Now(), []string{"absent.invalid:1", "a1.invalid:1"}
+		testutil.RequireNoError(t, d.WaitForAnyAddress(t.Context(), addresses[:1]))
+		testutil.RequireNoError(t, d.WaitForAnyAddress(t.Context(), []string{"127.0.0.1:1"}))
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		testutil.RequireEqual(t, "the wait has timed out", errors.Is(d.WaitForAnyAddress(ctx, addresses), context.DeadlineExceeded), true)
+		for range 2 {
+			testutil.RequireNoError(t, d.WaitForAnyAddress(t.Context(), addresses))
+			testutil.RequireEqual(t, "the simulated duration", time.Since(start), lookupDuration)
+		}
+	})
 }

@@ -42,7 +42,7 @@ func writeClusterFiles(directory string, options Options, links *network) error 
 
 	for _, spec := range links.nodes {
 		if isAbsent(files.GetNodeDirectory(spec.Name)) && !slices.Contains(voters, spec.Name) {
-			if err := files.AddCheckReplica(spec); err != nil {
+			if err := addCheckReplica(files, spec); err != nil {
 				return err
 			}
 		}
@@ -72,6 +72,14 @@ func writeClusterFiles(directory string, options Options, links *network) error 
 		description.Nodes = append(description.Nodes, endpoints)
 	}
 	return config.WriteJSON(files.GetDescriptionPath(), description)
+}
+
+// addCheckReplica also lists the new node in the template, by whose keys "backup verify --nodes-from" trusts a backup.
+func addCheckReplica(files deployment.Deployment, spec deployment.NodeSpec) error {
+	if err := files.AddCheckReplica(spec); err != nil {
+		return err
+	}
+	return files.AddNodeToTemplate(spec.Name)
 }
 
 func isAbsent(path string) bool {

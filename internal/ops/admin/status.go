@@ -84,7 +84,10 @@ func (c *Cluster) collectStatuses(ctx context.Context, targets []Target) []Statu
 	startTimeout := sync.OnceFunc(func() { time.AfterFunc(timeout, func() { cancel(errSilent) }) })
 	reports := make([]StatusReport, len(targets))
 	failures := callEachNode(c.Config, targets, func(index int, node *client.Client) (err error) {
-		if reports[index].Status, err = node.GetStatus(ctx); err == nil {
+		if err = node.ResolveEndpoints(ctx); err == nil {
+			reports[index].Status, err = node.GetStatus(ctx)
+		}
+		if err == nil {
 			startTimeout()
 		} else if errors.Is(context.Cause(ctx), errSilent) {
 			return errSilent

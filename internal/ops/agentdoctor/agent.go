@@ -50,7 +50,13 @@ func Diagnose(input Input) doctor.Diagnosis {
 				"The agent's credential expires at "+status.CredentialExpiresAt.Format(time.RFC3339)+".",
 				"Replace its files. The agent reloads them without a restart.")
 		}
-		examineLocalShare(d, input)
+		// A fault of the feed that lasts through both samples is no reconnection.
+		if status.LocalError != "" && input.Earlier.LocalError != "" {
+			d.AddFinding(doctor.Warning, "AGENT_FORWARDING", input.Address, "The agent forwards all checks: "+status.LocalError,
+				"Answers are correct but slower. Correct that cause, or remove --scope. See docs/local-answers.md.")
+		} else {
+			examineLocalShare(d, input)
+		}
 	}
 	return *d
 }

@@ -2,10 +2,13 @@ package agentdoctor
 
 import (
 	"errors"
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"polaris.example/grantd/internal/agent"
+	"polaris.example/grantd/internal/base/testutil"
 )
 
 func TestDiagnose(t *testing.T) {
@@ -31,4 +34,14 @@ func TestDiagnose(t *testing.T) {
 			t.Errorf("got the findings %q, expected %q", code, expectedCode)
 		}
 	}
+}
+
+func TestIdleAgentWhoseScopeIsRefusedHasAFinding(t *testing.T) {
+	now := time.Now()
+	ready := agent.Status{Roles: []string{"checker"}, CredentialExpiresAt: now.Add(time.Hour), HasScope: true}
+	refused := ready
+	refused.LocalError = "FAILED_PRECONDITION: the node refuses the scope"
+	findings := Diagnose(Input{Now: now, Earlier: refused, Status: refused}).Findings
+	testutil.RequireEqual(t, "the findings name the cause", strings.Contains(fmt.Sprint(findings), refused.LocalError), true)
+	testutil.RequireEqual(t, "the findings after a start", len(Diagnose(Input{Now: now, Earlier: refused, Status: ready}).Findings), 0)
 }

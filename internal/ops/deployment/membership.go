@@ -69,6 +69,18 @@ func (d Deployment) RecordNodes(clusterID string, nodes []*pb.Node, record *pb.T
 	return config.WriteJSON(d.GetDescriptionPath(), description)
 }
 
+// AddNodeToTemplate copies the entry of the node called name from its configuration into the template.
+func (d Deployment) AddNodeToTemplate(name string) error {
+	entry, err := d.LoadNodeEntry(name)
+	if err != nil {
+		return err
+	}
+	return config.UpdateFile(d.joinPath(templateFileName), func(template *config.Config) error {
+		template.Nodes = append(slices.DeleteFunc(template.Nodes, func(node config.Node) bool { return node.Name == name }), entry)
+		return nil
+	})
+}
+
 // RecordNodesInConfig replaces the nodes and the trust record in the configuration file at path, which must belong to clusterID.
 func RecordNodesInConfig(path, clusterID string, nodes []*pb.Node, record *pb.TrustRecord) error {
 	return config.UpdateFile(path, func(nodeConfig *config.Config) error {
