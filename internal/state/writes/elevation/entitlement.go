@@ -214,6 +214,9 @@ func (o revokeEntitlementOperation) ExecuteWrite(e *execution.Context) *apierror
 	if refusal != nil {
 		return refusal
 	}
+	if refusal := authorizeEndOfRequests(e, target, walkActiveRequests(e, target)); refusal != nil {
+		return refusal
+	}
 	RevokeEntitlement(e, target)
 	return nil
 }

@@ -69,6 +69,9 @@ func (o updateEntitlementOperation) ExecuteWrite(e *execution.Context) *apierror
 	if refusal != nil {
 		return refusal
 	}
+	if refusal := authorizeEndOfRequests(e, previous, walkEndedRequests(changed)); refusal != nil {
+		return refusal
+	}
 	delegations, refusal := listDelegationsToRemovedDelegates(e, previous, updated)
 	if refusal != nil {
 		return refusal
