@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -69,11 +70,18 @@ func (r *webhookReceiver) getCount(id string, status int) int {
 var webhookSecret = "whsec_" + strings.Repeat("k", 44)
 
 // startWebhookCluster starts a cluster that posts to handler, and has the entitlements "orders" and, for break-glass, "emergency".
-func startWebhookCluster(t *testing.T, handler http.Handler) (cluster *devcluster.Cluster, waitUntilNotified func(requestID string)) {
+// The nodes named in omittedNodes lack the setting.
+func startWebhookCluster(
+	t *testing.T, handler http.Handler, omittedNodes ...string,
+) (cluster *devcluster.Cluster, waitUntilNotified func(requestID string)) {
 	endpoint := httptest.NewServer(handler)
 	t.Cleanup(endpoint.Close)
 	settings := &config.Webhook{URLFile: writeSecretFile(t, endpoint.URL), SecretFile: writeSecretFile(t, webhookSecret)}
-	cluster = startConfiguredCluster(t, func(c *config.Config) { c.Webhook = settings })
+	cluster = startConfiguredCluster(t, func(c *config.Config) {
+		if !slices.Contains(omittedNodes, c.Node) {
+			c.Webhook = settings
+		}
+	})
 	admin := newCommandLine(t, cluster, "")
 	admin.requireOutput("entitlement", "create", "orders", "read", "db/orders", "--requester", "user:alice", "--approver", "user:bob")
 	admin.requireOutput("entitlement", "create", "emergency", "read", "db/orders", "--requester", "user:alice", "--break-glass")
@@ -169,5 +177,16 @@ func TestWebhookReportsOutcomesOnceAcrossALeaderChange(t *testing.T) {
 			return nil
 		})
 		testutil.RequireEqual(t, "deliveries of the outcome of "+id, receiver.getCount(id+"_outcome", http.StatusOK), 1)
+	}
+}
+
+func TestWebhookOfASingleVoterIsDeliveredUnderAnyLeader(t *testing.T) {
+	receiver := newWebhookReceiver(t)
+	cluster, waitUntilNotified := startWebhookCluster(t, receiver, "a1", "a2", "b1", "b2")
+	id := newCommandLine(t, cluster, "user:alice").requireRequest("request", "emergency", "outage").RequestId
+	waitUntilNotified(id)
+	t.Log("the leader is", requireValue(cluster.GetStatus(t.Context(), "c1"))(t).Leader)
+	if receiver.getCount(id, http.StatusOK) == 0 {
+		t.Errorf("message %s has not arrived", id)
 	}
 }

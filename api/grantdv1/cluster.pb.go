@@ -1172,8 +1172,10 @@ type GetStatusResponse struct {
 	// The subdirectories of the data directory with the log and the state that the replica gave up because
 	// a quorum had derived other results from the same log, as of its start. They stay until an operator deletes them.
 	RetainedStores []string `protobuf:"bytes,320,rep,name=retained_stores,json=retainedStores,proto3" json:"retained_stores,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Whether the node has the setting webhook. Version 0.5.0 does not set it.
+	HasWebhook    *bool `protobuf:"varint,330,opt,name=has_webhook,json=hasWebhook,proto3,oneof" json:"has_webhook,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -1589,6 +1591,13 @@ func (x *GetStatusResponse) GetRetainedStores() []string {
 		return x.RetainedStores
 	}
 	return nil
+}
+
+func (x *GetStatusResponse) GetHasWebhook() bool {
+	if x != nil && x.HasWebhook != nil {
+		return *x.HasWebhook
+	}
+	return false
 }
 
 // ResourceStatus compares a replica's available disk space and memory with the reserves below which it refuses new grants.
@@ -2674,7 +2683,7 @@ const file_grantd_v1_cluster_proto_rawDesc = "" +
 	"\x13ConfirmDisksRequest\"\x16\n" +
 	"\x14ConfirmDisksResponse\"F\n" +
 	"\x10GetStatusRequest\x122\n" +
-	"\x15include_peer_statuses\x18\x01 \x01(\bR\x13includePeerStatuses\"\x8f\x14\n" +
+	"\x15include_peer_statuses\x18\x01 \x01(\bR\x13includePeerStatuses\"\xc6\x14\n" +
 	"\x11GetStatusResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x1d\n" +
@@ -2740,7 +2749,10 @@ const file_grantd_v1_cluster_proto_rawDesc = "" +
 	"\x15max_clock_uncertainty\x18_ \x01(\v2\x19.google.protobuf.DurationR\x13maxClockUncertainty\x12M\n" +
 	"\x15running_sync_duration\x18` \x01(\v2\x19.google.protobuf.DurationR\x13runningSyncDuration\x12B\n" +
 	"\rpeer_statuses\x18\xa2\x02 \x03(\v2\x1c.grantd.v1.GetStatusResponseR\fpeerStatuses\x12(\n" +
-	"\x0fretained_stores\x18\xc0\x02 \x03(\tR\x0eretainedStores\"\xb3\x02\n" +
+	"\x0fretained_stores\x18\xc0\x02 \x03(\tR\x0eretainedStores\x12%\n" +
+	"\vhas_webhook\x18\xca\x02 \x01(\bH\x00R\n" +
+	"hasWebhook\x88\x01\x01B\x0e\n" +
+	"\f_has_webhook\"\xb3\x02\n" +
 	"\x0eResourceStatus\x12,\n" +
 	"\x12disk_reserve_bytes\x18\x01 \x01(\x04R\x10diskReserveBytes\x12\x19\n" +
 	"\bdisk_low\x18\x02 \x01(\bR\adiskLow\x124\n" +
@@ -2942,6 +2954,7 @@ func file_grantd_v1_cluster_proto_init() {
 		return
 	}
 	file_grantd_v1_model_proto_init()
+	file_grantd_v1_cluster_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -55,8 +55,9 @@ type Options struct {
 	VerifyToken authn.TokenVerifier
 	// DecisionLog, if set, receives every check. The caller runs it.
 	DecisionLog *decisionlog.Log
-	// DataDirectory and Settings are those of service.Options. Only NewForReplica uses them.
+	// DataDirectory, Settings and HasWebhook are those of service.Options. Only NewForReplica uses them.
 	DataDirectory, Settings string
+	HasWebhook              bool
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 }
@@ -87,6 +88,7 @@ func New(backend Backend, options Options) (*Server, error) {
 func NewForReplica(replica service.Replica, options Options) (*Server, error) {
 	return NewWithFactory(options, func(parts service.Options) Backend {
 		parts.Replica, parts.DataDirectory, parts.Settings = replica, options.DataDirectory, options.Settings
+		parts.HasWebhook = options.HasWebhook
 		return service.NewBackend(parts)
 	})
 }

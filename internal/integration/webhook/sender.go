@@ -1,5 +1,5 @@
 // Package webhook tells approvers of access requests and their outcomes. The queue is replicated state,
-// and only the leader sends from it. journal/decisions/approver-webhook.md has the alternatives.
+// and only the leader or its substitute sends from it. journal/decisions/approver-webhook.md has the alternatives.
 package webhook
 
 import (
@@ -42,6 +42,7 @@ type Replica interface {
 	Write(ctx context.Context, caller *wire.Caller, writes []*pb.Write) ([]*pb.WriteResult, error)
 	Read(ctx context.Context, caller *wire.Caller, query func(*queries.Reader, model.Interval) error) error
 	GetStatus() *pb.GetStatusResponse
+	CollectPeerStatuses() []*pb.GetStatusResponse
 }
 
 // Options configures a Sender.
@@ -88,7 +89,7 @@ type attemptResult struct {
 	err        error
 }
 
-// Sender delivers the queue while its node is the leader.
+// Sender delivers the queue while its node is the leader, or the substitute of a leader without a webhook.
 type Sender struct {
 	replica      Replica
 	options      Options
@@ -102,6 +103,9 @@ type Sender struct {
 	unfinished                        map[string]delivery
 	breakGlassLimiter, pendingLimiter limiter
 	nextOutcomeScan                   time.Time
+	// substitutedLeader is the leader for which this node sends, or empty. It is valid until nextSubstitutionCheck.
+	substitutedLeader     string
+	nextSubstitutionCheck time.Time
 }
 
 // NewSender fails only for an invalid options.Secret.
@@ -117,14 +121,14 @@ func NewSender(replica Replica, options Options) (*Sender, error) {
 	}, nil
 }
 
-// GetFailureCount returns the number of failed attempts since the last delivery. It is 0 unless the node is the leader.
+// GetFailureCount returns the number of failed attempts since the last delivery. It is 0 unless this node sends.
 func (s *Sender) GetFailureCount() int64 { return s.failureCount.Load() }
 
 // Run sends until ctx ends.
 func (s *Sender) Run(ctx context.Context) {
 	defer s.attempts.Wait()
 	for leaderSince := time.Now(); ; {
-		if !s.isLeader() {
+		if s.updateSubstitution(ctx); !s.isSender() {
 			leaderSince = time.Now()
 			s.failureCount.Store(0)
 		} else if time.Since(leaderSince) >= takeoverDelay {
@@ -140,8 +144,6 @@ func (s *Sender) Run(ctx context.Context) {
 	}
 }
 
-func (s *Sender) isLeader() bool { return s.replica.GetStatus().GetLeader() == s.options.Node }
-
 func (s *Sender) getLimiter(request *pb.AccessRequest) *limiter {
 	if request.BreakGlass {
 		return &s.breakGlassLimiter
@@ -151,7 +153,7 @@ func (s *Sender) getLimiter(request *pb.AccessRequest) *limiter {
 
 func (s *Sender) startDueAttempts(ctx context.Context) {
 	due, clusterTime, err := s.readDueRequests(ctx)
-	if err != nil || !s.isLeader() {
+	if err != nil || !s.isSender() {
 		return
 	}
 	for _, request := range due {

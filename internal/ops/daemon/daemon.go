@@ -232,7 +232,7 @@ func serveAPI(
 	defer stopDecisionLog()
 	api, err := newServerWithConsole(ctx, backend, settings, server.Options{
 		DecisionLog: decisions, CoreCount: coreCount, ReservedProcessorCount: reservedProcessorCount,
-		Logger: logger, DataDirectory: settings.DataDirectory, Settings: settings.EncodedSettings,
+		Logger: logger, DataDirectory: settings.DataDirectory, Settings: settings.EncodedSettings, HasWebhook: settings.Webhook != nil,
 		CAFile: settings.CAFile, CertFile: settings.ServerCertFile, KeyFile: settings.ServerKeyFile,
 	})
 	if err != nil {

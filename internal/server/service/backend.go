@@ -59,7 +59,8 @@ type Options struct {
 	// DataDirectory is the directory whose file system the status describes.
 	DataDirectory string
 	// Settings is the GetStatusResponse.Settings that an auditor gets.
-	Settings string
+	Settings   string
+	HasWebhook bool
 }
 
 // service implements the generated interfaces of the API, except for checks and watches.

@@ -36,7 +36,7 @@ func getConfirmedStatus(ctx context.Context, replica Replica) *pb.GetStatusRespo
 // getStatus adds what belongs to the process and its machine to the replica's status.
 func (s *service) getStatus(ctx context.Context) *pb.GetStatusResponse {
 	status := getConfirmedStatus(ctx, s.Replica)
-	status.Version = version.Get()
+	status.Version, status.HasWebhook = version.Get(), new(s.HasWebhook)
 	if s.Trust != nil {
 		status.ServerKey = s.Trust.ListKeys().ServerKey
 		serverExpiry, authorityExpiry := s.Trust.GetExpiries()

@@ -45,6 +45,7 @@ import (
 //	m p                                wire.StoredProgress
 //	m r                                wire.Caller: the recovery certificate, during a quarantine
 //	m t                                wire.Caller: the times up to which tokens are refused after the floor was lowered
+//	m w, m w slot(2)                   pb.AccessRequest: see tables/request_message.go
 //	n sequence position                wire.Observation: the evidence of l records
 //	o operation ID(16) caller          wire.StoredOutcome
 //	p subject                          wire.StoredPendingRequests

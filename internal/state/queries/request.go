@@ -3,6 +3,7 @@ package queries
 import (
 	"cmp"
 	"iter"
+	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
@@ -99,6 +100,9 @@ func (r *Reader) selectRequests(
 	}
 }
 
+// maxSavedMessageAge keeps a newly configured webhook from posting the break-glass access of long ago.
+const maxSavedMessageAge = 7 * 24 * time.Hour
+
 // ListUnnotifiedRequests returns the oldest requests of the webhook's queue for which isDue accepts the ID: at most limit
 // with break_glass, and at most limit without. It authorizes nobody, and is not part of the API.
 func (r *Reader) ListUnnotifiedRequests(limit int, isDue func(requestID string) bool) (requests []*pb.AccessRequest, _ error) {
@@ -113,6 +117,17 @@ func (r *Reader) ListUnnotifiedRequests(limit int, isDue func(requestID string) 
 		if exists && q.NotifiedAt == nil && q.NeedsNotification() && countsByBreakGlass[q.BreakGlass] < limit {
 			countsByBreakGlass[q.BreakGlass]++
 			requests = append(requests, q.AccessRequest)
+		}
+	}
+	for _, saved := range r.view.Requests.ListSavedMessages() {
+		if countsByBreakGlass[true] == limit || !isDue(saved.RequestId) ||
+			model.TimeFromProto(saved.ExpiresAt) <= r.summary.Floor.Add(-maxSavedMessageAge) {
+			continue
+		}
+		id, _ := entity.RequestIDKind.ParseID(saved.RequestId)
+		if _, exists := r.view.Requests.FindRequest(id); !exists {
+			countsByBreakGlass[true]++
+			saved.State, requests = pb.AccessRequest_EXPIRED, append(requests, saved)
 		}
 	}
 	return requests, r.finishQuery(r.summary.Index, nil)

@@ -18,6 +18,9 @@ func enqueueNotification(e *execution.Context, q entity.Request) {
 	if e.HasRule(migration.NotificationsAreQueued) && q.NeedsNotification() {
 		e.Requests.AddToListing(q, keyspace.UnnotifiedListing)
 	}
+	if q.BreakGlass && e.HasRule(migration.BreakGlassMessagesAreSaved) {
+		e.Requests.SaveMessage(q)
+	}
 	if q.State == pb.AccessRequest_PENDING && e.HasRule(migration.OutcomesAreQueued) {
 		e.Requests.AddToListing(q, keyspace.UnnotifiedOutcomeListing)
 	}
@@ -48,6 +51,12 @@ func (o recordNotificationOperation) ExecuteWrite(e *execution.Context) *apierro
 	}
 	id, _ := entity.RequestIDKind.ParseID(o.RequestId)
 	q, exists := e.Requests.FindRequest(id)
+	if !o.Outcome && (!exists || q.BreakGlass) && e.HasRule(migration.BreakGlassMessagesAreSaved) {
+		if saved := e.Requests.DeleteSavedMessage(entity.RequestIDKind.FormatID(id)); saved != nil && !exists {
+			e.Change.RequestId, e.Change.EntitlementId = saved.RequestId, saved.EntitlementId
+			return nil
+		}
+	}
 	if !exists {
 		return apierror.NewForField(apierror.NotFound, validation.RequestIDField,
 			"request %s does not exist, or ended more than %s ago", o.RequestId, model.RetryWindow)

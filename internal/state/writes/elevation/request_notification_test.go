@@ -8,6 +8,7 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/base/testutil"
+	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/state/keyspace"
 	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/statetest"
@@ -64,5 +65,38 @@ func TestBreakGlassMessageOutlastsExtensionsWithoutBreakGlass(t *testing.T) {
 			testutil.RequireNoError(t, err)
 			testutil.RequireEqual(t, "count of due messages", len(due), expectedCount)
 		}
+	}
+}
+
+func TestBreakGlassMessageOutlastsItsRequest(t *testing.T) {
+	for format, isKept := range map[migration.Format]bool{migration.Format5: false, migration.Format6: true} {
+		f := statetest.NewFixtureOfFormat(t, format)
+		f.RunWrite("admin", `create_entitlement {entitlement {name: "db" requesters {subjects: "ann"} resource: "db"
+			actions: "read" break_glass: true max_ttl {seconds: 86400}}}`)
+		var ids []string
+		for range 3 {
+			ids = append(ids, f.RunWrite("ann", `request_access {entitlement: "db" justification: "x" ttl {seconds: 900}}`).Request.RequestId)
+		}
+		requireDue := func(expectedIDs ...string) {
+			t.Helper()
+			due, err := f.NewReader().ListUnnotifiedRequests(10, func(string) bool { return true })
+			testutil.RequireNoError(t, err)
+			var actualIDs []string
+			for _, request := range due {
+				actualIDs = append(actualIDs, request.RequestId)
+			}
+			testutil.RequireEqual(t, "the due requests", strings.Join(actualIDs, " "), strings.Join(expectedIDs, " "))
+		}
+		const delivery = `record_notification {request_id: %q}`
+		f.RunWrite("admin", delivery, ids[0])
+		requireDue(ids[1:]...)
+		if f.SkipDays(3); isKept {
+			requireDue(ids[1:]...)
+			f.RunWrite("admin", delivery, ids[1])
+			requireDue(ids[2])
+			f.SkipDays(5)
+		}
+		f.ExpectRefusal("admin", apierror.NotFound, delivery, ids[1])
+		requireDue()
 	}
 }
