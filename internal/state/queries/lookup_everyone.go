@@ -1,6 +1,7 @@
 package queries
 
 import (
+	"slices"
 	"strings"
 
 	pb "polaris.example/grantd/api/grantdv1"
@@ -34,6 +35,7 @@ func (p *lookupPage) addEveryone(id model.ID, query model.Query) {
 		if !p.isFirstWithConditions(id, query.Action) {
 			return
 		}
+		id = p.findPresentEveryoneGrant(id, query.Action)
 	}
 	if _, _, isValid := p.current.FindValidGrant(id, query.Action); isValid {
 		record, _ := p.current.FindRecord(id)
@@ -67,4 +69,20 @@ func (p *lookupPage) isFirstWithConditions(id model.ID, action string) bool {
 		}
 	}
 	return known.firstIDs[names] == id
+}
+
+// findPresentEveryoneGrant returns id or, if that grant has ended since the first page, one to everyone with the same conditions.
+func (p *lookupPage) findPresentEveryoneGrant(id model.ID, action string) model.ID {
+	if _, _, isValid := p.current.FindValidGrant(id, action); isValid {
+		return id
+	}
+	query := index.ConditionQuery{SkipsExpressions: true}
+	names := p.first.EvaluateConditions(id, query).Names
+	for otherID := range p.records.WalkIDs(model.ID{}, p.everyone.listings...) {
+		grantee, _, _ := p.current.FindValidGrant(otherID, action)
+		if grantee == everyoneKey && slices.Equal(p.current.EvaluateConditions(otherID, query).Names, names) {
+			return otherID
+		}
+	}
+	return id
 }

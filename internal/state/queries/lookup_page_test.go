@@ -135,3 +135,17 @@ func TestLaterLookupPageIsCompleteOrRefusedAfterAnActionSetChangeAndARestart(t *
 	_, err := f.NewReader().ListSubjects(statetest.NewCaller("auditor"), request, f.GetInterval())
 	statetest.RequireReason(t, apierror.From(err), apierror.FailedPrecondition)
 }
+
+func TestLaterLookupPageListsEveryoneAfterItsGrantIsReplaced(t *testing.T) {
+	for _, grantee := range []string{`group: "*"`, `group: "*" condition: "staff"`} {
+		f := statetest.NewFixture(t)
+		f.RunWrite("admin", `create_group {group: "staff"}`)
+		f.RunWrite("admin", `put_condition {name: "staff" required_groups: "staff"}`)
+		f.RunWrite("admin", grantFormat, `subject: "alice"`)
+		replaced := f.RunWrite("admin", grantFormat, grantee).Grant
+		request := &pb.ListSubjectsRequest{Action: "read", Resource: "docs/a", PageSize: 1}
+		request.PageToken = readSubjectPage(f, request).NextPageToken
+		applyAdminWrites(f, f.NewRevoke(replaced), f.ParseWrite(grantFormat, grantee))
+		testutil.RequireEqual(t, "second page for "+grantee, joinAccessSubjects(readSubjectPage(f, request).Subjects), "*")
+	}
+}

@@ -7,10 +7,12 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/state/entity"
 	"polaris.example/grantd/internal/state/idempotency"
 	"polaris.example/grantd/internal/state/index"
 	"polaris.example/grantd/internal/state/keyspace"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/tables"
 )
 
@@ -30,6 +32,8 @@ type Reporter struct {
 	buckets            []keyspace.Bucket
 	remainingReadCount int
 	deletions          *tables.GroupDeletionFinder
+	// isCountOutdated is set if the view may lack grants that the present removal ended.
+	isCountOutdated bool
 }
 
 // NewReporter returns a reporter that reads view.
@@ -38,15 +42,21 @@ func NewReporter(view *tables.View) *Reporter {
 }
 
 // ReportRemoval returns the complete form of result.Removal, or nil if the view precedes result or cannot be read.
-func (r *Reporter) ReportRemoval(describer Describer, result *pb.WriteResult) *pb.Removal {
+// It fails if the view no longer has every grant that the removal has to count.
+func (r *Reporter) ReportRemoval(describer Describer, result *pb.WriteResult) (*pb.Removal, *apierror.Error) {
 	if r.Summary.Index < result.GetIndex() {
-		return nil
+		return nil, nil
 	}
+	r.isCountOutdated = false
 	removal := describer.DescribeRemoval(r, result)
-	if r.GetError() != nil {
-		return nil
+	switch {
+	case r.GetError() != nil:
+		return nil, nil
+	case r.isCountOutdated:
+		return nil, apierror.NewForField(apierror.RetryWindowClosed, idempotency.OperationIDField,
+			"the removal took effect at index %d, over %s ago, and its report is no longer known", result.GetIndex(), model.RetryWindow)
 	}
-	return removal
+	return removal, nil
 }
 
 // DescribeMatch marks removal as having ended something, sets its description, and returns it.
@@ -68,6 +78,13 @@ func (r *Reporter) FindUnexpiredGrant(id model.ID, result *pb.WriteResult) (enti
 
 // CountRevokedGrants sets in removal the number of subject's grants that the write with operationID ended, at the index of result.
 func (r *Reporter) CountRevokedGrants(subject, operationID string, result *pb.WriteResult, removal *pb.Removal) {
+	parsedID, _ := idempotency.ParseOperationID(operationID)
+	// An ID that was ahead of the floor outlasts the grants that expired before its time. isEndedBy omits those only without a clock.
+	if floor := model.TimeFromProto(result.GetTimeFloor()); parsedID.GetTime() > floor && r.Summary.Floor > floor.Add(model.RetryWindow) {
+		if stored := r.Grants.FindSubjectRevocationOfWrite(result.GetIndex(), parsedID); stored != nil && !stored.LacksClock {
+			r.isCountOutdated = r.HasRule(migration.RevocationsRecordClockOutage)
+		}
+	}
 	if r.buckets == nil {
 		r.buckets = r.Listings.ListSearchedBuckets(true)
 	}
@@ -79,7 +96,6 @@ func (r *Reporter) CountRevokedGrants(subject, operationID string, result *pb.Wr
 	}
 	snapshot := r.Graph.OpenSnapshot(r.Summary.GetHorizon(), model.Interval{})
 	defer snapshot.Close()
-	parsedID, _ := idempotency.ParseOperationID(operationID)
 	examinedCount := 0
 	for id := range r.Listings.MergeListing(r.buckets[start:], keyspace.NewListing(keyspace.ListingBySubject, subject), model.ID{}) {
 		if id.GetIndex() > result.GetIndex() {

@@ -123,3 +123,20 @@ func TestRetryKeepsItsCountsIfAGrantExpiredDuringAClockOutage(t *testing.T) {
 		testutil.RequireEqual(t, "grant count", reportRemovals(f, writes...)[0].GrantCount, 1)
 	}
 }
+
+func TestRetryOfAnIDThatWasAheadHasTheOriginalReportOrIsRefused(t *testing.T) {
+	f := statetest.NewFixture(t)
+	f.IssueGrant("alice", time.Minute)
+	writes := []*pb.Write{f.NewRevokeSubject("alice")}
+	writes[0].GetRevokeSubject().OperationId = f.NewIDAt(f.Now.Add(4 * time.Minute))
+	for minute := range 66 {
+		results := f.ApplyWrites("admin", writes...)
+		f.Machine.ReportRemovals(writes, results)
+		if minute <= 60 || results[0].Error == nil {
+			testutil.RequireEqual(t, fmt.Sprint("grant_count in minute ", minute), results[0].Removal.GetGrantCount(), 1)
+		} else {
+			statetest.RequireReason(t, apierror.FromProto(results[0].Error), apierror.RetryWindowClosed)
+		}
+		f.AdvanceTime(time.Minute)
+	}
+}

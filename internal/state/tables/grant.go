@@ -1,6 +1,7 @@
 package tables
 
 import (
+	"bytes"
 	"encoding/binary"
 	"iter"
 
@@ -129,6 +130,19 @@ func (t GrantTable) GetSubjectRevocation(sequence uint64) *wire.StoredRevocation
 	revocation := &wire.StoredRevocation{}
 	t.view.getValue(newRevokerKey(sequence), revocation)
 	return revocation
+}
+
+// FindSubjectRevocationOfWrite returns the revocation of a subject by the write with id in the entry at logIndex, or nil.
+// It scans the store, so apply must not use it.
+func (t GrantTable) FindSubjectRevocationOfWrite(logIndex uint64, id keyspace.OperationID) (found *wire.StoredRevocation) {
+	lower, upper := newRevokerKey(logIndex<<model.PositionBits), newRevokerKey((logIndex+1)<<model.PositionBits)
+	t.view.scanRange(lower, upper, func(key, value []byte) bool {
+		if stored := (&wire.StoredRevocation{}); t.view.decodeValue(key, value, stored) && bytes.Equal(stored.OperationId, id[:]) {
+			found = stored
+		}
+		return found == nil
+	})
+	return found
 }
 
 // ScanExpiries visits, in order, the expiries with keys in [lower, upper).

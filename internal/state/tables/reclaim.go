@@ -164,6 +164,7 @@ func (s sweeper) reviewSubjectRevocation(key []byte, reclaimable keyspace.Bucket
 	s.deleteKey(key)
 	through := parseTrailingID(key)
 	listings := []keyspace.Listing{keyspace.NewListing(keyspace.ListingBySubject, revocation.Subject)}
+	nextDue := max(keyspace.GetLastEndedBucket(s.Summary.Floor), reclaimable+1)
 	followsRecords := s.HasRule(migration.RevocationsFollowTheirRecords)
 	if group, isGroup := model.ParseGroupKey(revocation.Subject); isGroup && followsRecords {
 		// GroupDeletionFinder needs the deletion of a group for as long as its memberships are stored.
@@ -175,9 +176,17 @@ func (s sweeper) reviewSubjectRevocation(key []byte, reclaimable keyspace.Bucket
 			return len(first) > 0 && first[0].Compare(through) < 0
 		}) {
 			if followsRecords {
-				b = min(b, max(keyspace.GetLastEndedBucket(s.Summary.Floor), reclaimable+1))
+				b = min(b, nextDue)
 			}
 			s.putValue(newSubjectRevocationKey(b, through), &revocation)
+			return
+		}
+	}
+	// An operation ID that was ahead of the floor can be retried for longer, and the retry needs to know whether it had a clock.
+	if stored := s.Grants.GetSubjectRevocation(through.GetSequence()); followsRecords && len(stored.OperationId) > 0 {
+		idTime := keyspace.OperationID(stored.OperationId).GetTime()
+		if idTime > model.Time(stored.FloorUnixNanos) && idTime.Add(model.RetryWindow) >= s.Summary.Floor {
+			s.putValue(newSubjectRevocationKey(nextDue, through), &revocation)
 			return
 		}
 	}
