@@ -15,6 +15,7 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/text/encoding/unicode"
 	"google.golang.org/grpc"
 
@@ -62,6 +63,8 @@ type handler struct {
 	tokenHashes map[[sha256.Size]byte]bool
 	// endpoints has lowercase paths below Path. In them, "*" stands for an ID.
 	endpoints map[string]endpoint
+	// bodyBudget bounds the bytes of the large bodies in progress.
+	bodyBudget *semaphore.Weighted
 }
 
 // NewHandler returns the handler for the paths under Path. connect returns a connection to the API for a caller.
@@ -69,7 +72,7 @@ func NewHandler(connect func(*wire.Caller) grpc.ClientConnInterface, options Opt
 	if len(options.Tokens) == 0 {
 		return nil, errors.New("there is no token; create one with `openssl rand -hex 32`")
 	}
-	h := &handler{tokenHashes: map[[sha256.Size]byte]bool{}}
+	h := &handler{tokenHashes: map[[sha256.Size]byte]bool{}, bodyBudget: semaphore.NewWeighted(maxBodyBytes)}
 	for _, token := range options.Tokens {
 		if len(token) < minTokenBytes {
 			return nil, fmt.Errorf("a token has %d characters, expected at least %d", len(token), minTokenBytes)
@@ -97,7 +100,9 @@ func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	ctx, cancel := context.WithTimeout(request.Context(), RequestTimeout)
 	defer cancel()
 	request = request.WithContext(ctx)
-	request.Body = http.MaxBytesReader(writer, request.Body, maxBodyBytes)
+	body := &budgetedBody{ReadCloser: http.MaxBytesReader(writer, request.Body, maxBodyBytes), request: request, budget: h.bodyBudget}
+	defer body.releaseBudget()
+	request.Body = body
 	result, err := h.routeRequest(writer.Header(), request)
 	if err != nil {
 		result = newErrorResponse(err)
@@ -151,6 +156,9 @@ func readBody(request *http.Request) (body object, _ error) {
 	err := decoder.Decode(&body)
 	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
 		return nil, newError(http.StatusRequestEntityTooLarge, "", "the body exceeds the limit of %d bytes", maxBodyBytes)
+	}
+	if errors.Is(err, errBodyBudget) {
+		return nil, errBodyBudget
 	}
 	if err != nil {
 		return nil, newBadRequest(invalidSyntax, "the body is not a JSON object: %v", err)
