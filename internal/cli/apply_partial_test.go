@@ -46,11 +46,11 @@ func TestMemberThatWasPrunedWithoutAMarkerCanBeDeclaredAgain(t *testing.T) {
 
 func TestDeletedGroupOfAnotherOwnerDoesNotBlockAFile(t *testing.T) {
 	for name, items := range map[string]string{
-		"grant":       "- {group: o, actions: read, resource: b}",
-		"membership":  "groups: [{name: g}]\nmemberships: [{group: g, member_group: o}, {group: o, subject: u2}]",
+		"grant":      "- {group: o, actions: read, resource: b}",
+		"membership": "groups: [{name: g}]\nmemberships: [{group: g, member_group: o}, {group: o, subject: u2}]",
 		"entitlement": "entitlements: [{name: e, resource: c, actions: read, required_approvals: 0,\n" +
 			"  requesters: {subjects: [%[1]s], stored_groups: o}}]",
-		"condition":   "conditions: [{name: c, expression: 'true', required_groups: o}]",
+		"condition": "conditions: [{name: c, expression: 'true', required_groups: o}]",
 		"deny rule": "- {subject: u0, actions: read, resource: b, ttl: 9d}\n" +
 			"deny_rules: [{name: r, actions: read, resource: b, except_groups: o}]",
 	} {
