@@ -30,7 +30,10 @@ func (s *store) newPebbleOptions() *pebble.Options {
 		L0StopWritesThreshold:       200,
 	}
 	options.Experimental.ReadSamplingMultiplier = -1 // reads never trigger a compaction
+	scheduler := newCompactionScheduler()
+	options.Experimental.CompactionScheduler = scheduler
 	if s.profile == kv.ProfileLog {
+		scheduler.pacer.IsUrgent = func() bool { return true }
 		// Entries are read from memory, and most are deleted before any compaction.
 		options.CacheSize = 2 << 20
 		// A restart replays the memtable and scans every block.
@@ -39,8 +42,6 @@ func (s *store) newPebbleOptions() *pebble.Options {
 		options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 		return options
 	}
-	scheduler := newCompactionScheduler()
-	options.Experimental.CompactionScheduler = scheduler
 	options.EventListener.FlushEnd = scheduler.countFlush
 	options.DisableWAL = true
 	// Compactions cost in proportion to the number of flushes. A memtable reaches its size only under load.

@@ -222,16 +222,12 @@ func (s *store) openDatabase(preview func(kv.SizedReader)) (err error) {
 	if err == nil {
 		options := s.newPebbleOptions()
 		options.ErrorIfNotExists = true
-		// Open would wait for a compaction that its own flush has started.
-		if scheduler, isPaced := options.Experimental.CompactionScheduler.(*compactionScheduler); isPaced {
-			scheduler.isGranted = true
-			defer func() {
-				if err == nil {
-					scheduler.Done()
-				}
-			}()
+		// Open would wait for a compaction that its own flush has started. If Open fails, it closes the caches that such a compaction uses.
+		scheduler := options.Experimental.CompactionScheduler.(*compactionScheduler)
+		scheduler.isGranted = true
+		if s.db, err = pebble.Open(v.getPath(s.name), options); err == nil {
+			scheduler.Done()
 		}
-		s.db, err = pebble.Open(v.getPath(s.name), options)
 	}
 	return classifyFileError(err)
 }
