@@ -85,7 +85,7 @@ func (h *lostHistory) trackCondition(event *pb.AuditEvent) bool {
 }
 
 // conjoinConditions makes each lost put of a condition also require the present version, because that put can have widened it.
-// It drops the put of an absent condition, which never holds.
+// It drops the put of an absent condition, which never holds. One that requires a deleted group never holds either, and is deleted.
 func (r *replay) conjoinConditions(ctx context.Context) error {
 	if !hasFormat(r.status, migration.Format5) {
 		return nil
@@ -111,6 +111,13 @@ func (r *replay) conjoinConditions(ctx context.Context) error {
 			r.lost.revocations[position] = nil
 		}
 		for _, present := range page.GetConditions() {
+			if isUnsatisfiable, err := r.requiresDeletedGroup(ctx, present); err != nil {
+				return err
+			} else if isUnsatisfiable {
+				deletion := &pb.DeleteConditionRequest{Name: put.Name}
+				r.lost.revocations[position] = &pb.Write{Operation: &pb.Write_DeleteCondition{DeleteCondition: deletion}}
+				break
+			}
 			put.RequiredGroups = model.CanonicalizeActions(slices.Concat(present.RequiredGroups, put.RequiredGroups))
 			if put.Expression == "" || present.Expression == "" || put.Expression == present.Expression {
 				put.Expression = cmp.Or(put.Expression, present.Expression)
@@ -121,6 +128,17 @@ func (r *replay) conjoinConditions(ctx context.Context) error {
 	}
 	r.lost.revocations = slices.DeleteFunc(r.lost.revocations, func(write *pb.Write) bool { return write == nil })
 	return nil
+}
+
+// requiresDeletedGroup reports whether a required group of present is absent, or will be after the replay.
+func (r *replay) requiresDeletedGroup(ctx context.Context, present *pb.Condition) (bool, error) {
+	for _, group := range present.RequiredGroups {
+		stored, err := r.cluster.ListGroups(ctx, &pb.ListGroupsRequest{Group: group})
+		if err != nil || len(stored.GetGroups()) == 0 || r.lost.deletedGroups[group] {
+			return err == nil, err
+		}
+	}
+	return false, nil
 }
 
 // explainRefusal returns the failure of write. For a condition, whose conjunction can exceed a limit, it says how to continue.

@@ -203,3 +203,28 @@ func TestKnownIssueReplayOfARewrittenLongConditionNeedsAnOperator(t *testing.T) 
 		return err
 	})
 }
+
+func TestReplayDeletesAConditionWhoseRestoredVersionRequiresADeletedGroup(t *testing.T) {
+	const deleteGroup = `delete_group {group: "old"}`
+	for _, isDeletionLost := range []bool{false, true} {
+		lost, own := newForkedHistories(t, migration.LatestFormat, func(f *statetest.Fixture) {
+			runAdminWrites(f, `create_group {group: "old"}`, `create_group {group: "new"}`, `put_condition {name: "trained" required_groups: "old"}`)
+			if !isDeletionLost {
+				runAdminWrites(f, deleteGroup)
+			}
+		})
+		if isDeletionLost {
+			runAdminWrites(lost, deleteGroup)
+		}
+		const repair = `put_condition {name: "trained" required_groups: "new"}`
+		runAdminWrites(lost, repair)
+		acceptDataLoss(own)
+		for range 2 {
+			testutil.RequireNoError(t, replayHistory(lost, own))
+			testutil.RequireEqual(t, "the count of conditions", len(own.Machine.GetSummary().ListConditions()), 0)
+		}
+		own.ExpectWriteBy(statetest.RecoveryCaller, own.ParseWrite(repair), statetest.Succeeded)
+		testutil.RequireNoError(t, replayHistory(lost, own))
+		testutil.RequireEqual(t, "the count of conditions after the operator's put", len(own.Machine.GetSummary().ListConditions()), 1)
+	}
+}
