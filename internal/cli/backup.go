@@ -227,6 +227,10 @@ func (t *table) addBackupFields(description backup.Description) {
 }
 
 func (t *table) addLogFields(report backup.LogReport) {
+	if report.HasNoHistory {
+		t.addRow("The data directory has no history, so nothing was applied. If no voter's disk has survived, restore a backup.")
+		return
+	}
 	t.addField("Archived entries applied", fmt.Sprint(report.AppliedEntryCount))
 	t.addField("State ends at", fmt.Sprintf("%s, index %d", report.TimeFloor.Format(time.RFC3339), report.Index))
 	if len(report.UnverifiedIndexes) > 0 {

@@ -37,7 +37,8 @@ func newApplyLogCommand() *cobra.Command {
 
 Each DIRECTORY is that of "grantd backup follow", or a voter's log archive. Run the
 command on every surviving disk before "grantd recover accept-data-loss", which
-then loses only the writes after the archive's end. It is safe to run again.`,
+then loses only the writes after the archive's end. It is safe to run again,
+and does nothing on an empty disk.`,
 		Args: cobra.MinimumNArgs(1),
 	}
 	var configPath string

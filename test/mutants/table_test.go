@@ -357,7 +357,7 @@ var regressionMutants = []mutant{
 	},
 	{
 		name:            "only a node's CA file retires an authority",
-		edits:           []edit{{"state/access/policy.go", "if p.IsAnyAuthorityRetired(caller.GetIssuerKeyFingerprints()) {", "if false {"}},
+		edits:           []edit{{"state/access/credential.go", "if p.IsAnyAuthorityRetired(caller.GetIssuerKeyFingerprints()) {", "if false {"}},
 		scenario:        "TestRestoredNodeRefusesARetiredAuthority",
 		expectedFailure: `a certificate of the retired authority issued a grant`,
 	},

@@ -64,6 +64,8 @@ type LogReport struct {
 	UnverifiedIndexes []uint64 `json:"unverified_indexes,omitempty"`
 	// UnavailableAuditSegmentCount counts the omitted audit segments that are in an archive tier, or were deleted meanwhile.
 	UnavailableAuditSegmentCount int `json:"unavailable_audit_segment_count,omitzero"`
+	// HasNoHistory is true if ApplyLog has found an empty disk, which it leaves as it is. No other field is then set.
+	HasNoHistory bool `json:"has_no_history,omitzero"`
 
 	chain *logarchive.Chain
 	// commitIndex is the last entry that is known to be committed if the state ends with an offline backup's log tail, or else 0.
@@ -178,13 +180,18 @@ func ApplyLog(configPath string, archives Archives) (report LogReport, err error
 	if l.policy.isTrusted, err = loadTrustedKeys(configPath, archives.TrustedKeys); err != nil {
 		return report, err
 	}
+	// The Helm chart runs this command on every voter, including those whose disks are lost.
+	if report.HasNoHistory, err = isVolumeEmpty(settings.DataDirectory); err != nil || report.HasNoHistory {
+		return report, err
+	}
 	if l.output, err = newNodeArchives(settings); err != nil {
 		return report, err
 	}
 	defer l.output.closeLog()
 	err = useDisk(settings.DataDirectory, l.output.getDiskOptions(settings.ClusterID), true, func(disk *storage.Disk) error {
 		if l.disk = disk; disk.GetMetadata().Commit == 0 {
-			return fmt.Errorf("data directory %s has no history; use this command on a surviving disk, or restore a backup", settings.DataDirectory)
+			report.HasNoHistory = true
+			return nil
 		}
 		// Only entries that are not known to be committed may be replaced.
 		if _, err := disk.ApplyCommitted(); err != nil {

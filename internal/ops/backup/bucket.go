@@ -61,19 +61,20 @@ func (u *uploader) readNewestManifest() (number int, newest manifest, err error)
 	return number, newest, err
 }
 
-// checkNewestGeneration fails unless the bucket's newest generation is one of the directory's, or precedes them all in the same history.
+// checkNewestGeneration fails unless the bucket's newest generation is one of the directory's, or precedes one of the same history.
 func (u *uploader) checkNewestGeneration(localNumbers []int) error {
 	number, remote, err := u.readNewestManifest()
 	if err != nil || number == 0 {
 		return err
 	}
-	if number < localNumbers[0] || slices.Contains(localNumbers, number) {
-		local, err := readManifest(os.DirFS(getGenerationPath(u.directory, max(number, localNumbers[0]))))
+	// The directory lacks that generation if it started after it, or if the generation was deleted.
+	if index, isLocal := slices.BinarySearch(localNumbers, number); index < len(localNumbers) {
+		local, err := readManifest(os.DirFS(getGenerationPath(u.directory, localNumbers[index])))
 		isSameHistory := local.Backup.ClusterID == remote.Backup.ClusterID && local.Backup.HistoryID == remote.Backup.HistoryID
 		// A rebuilt manifest has no time.
 		isSameBackup := local.CreatedAt.Equal(remote.CreatedAt) ||
 			local.CreatedAt.IsZero() && bytes.Equal(local.Backup.LogHash, remote.Backup.LogHash)
-		if err != nil || isSameHistory && (number < localNumbers[0] || isSameBackup) {
+		if err != nil || isSameHistory && (!isLocal || isSameBackup) {
 			return err
 		}
 	}

@@ -165,6 +165,19 @@ func (l *loader) loadBackup(location objectstore.Location, description *Descript
 // unusedIncarnation is even, unlike that of any replica, so Apply builds no answers to proposals.
 const unusedIncarnation = 2
 
+// isVolumeEmpty reports whether directory is absent or has no store.
+func isVolumeEmpty(directory string) (bool, error) {
+	if _, err := os.Stat(directory); errors.Is(err, os.ErrNotExist) {
+		return true, nil
+	}
+	volume, err := pebblekv.OpenVolume(directory, pebblekv.Options{})
+	if err != nil {
+		return false, err
+	}
+	names, err := volume.List()
+	return err == nil && len(names) == 0, errors.Join(err, volume.Close())
+}
+
 // useDisk calls use with the disk in directory, which may hold stores only if hasData.
 func useDisk(directory string, options storage.Options, hasData bool, use func(*storage.Disk) error) (err error) {
 	volume, err := pebblekv.OpenVolume(directory, pebblekv.Options{})

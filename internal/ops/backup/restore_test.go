@@ -313,7 +313,7 @@ func (v *testVoter) applyLogTwice(archive string, expectsChange bool) {
 	testutil.RequireNoError(v, err)
 }
 
-func TestApplyLogRefusesAnEmptyDiskAndTheLogOfARestoredCluster(t *testing.T) {
+func TestApplyLogSkipsAnEmptyDiskAndRefusesTheLogOfARestoredCluster(t *testing.T) {
 	t.Parallel()
 	v := newTestVoter(t, 1)
 	configuration, options := testutil.ReadFile(t, v.getConfigPath()), v.newRestoreOptions("restored", v.createOnlineBackup())
@@ -321,11 +321,23 @@ func TestApplyLogRefusesAnEmptyDiskAndTheLogOfARestoredCluster(t *testing.T) {
 	v.restoreAndResume(options)
 	v.updateArchives()
 	archives := Archives{Directories: []string{v.loseDisk()}}
-	_, err := ApplyLog(v.selectPeer("a2").getConfigPath(), archives)
-	requireErrorText(t, err, "has no history")
+	peer := v.selectPeer("a2")
+	peer.loseDisk()
+	for _, hasStores := range []bool{false, true} {
+		if hasStores {
+			peer.openDisk()
+			peer.closeDisk()
+		}
+		report, err := ApplyLog(peer.getConfigPath(), archives)
+		testutil.RequireNoError(t, err)
+		testutil.RequireEqual(t, "the report is that of an empty disk", report.HasNoHistory && report.AppliedEntryCount == 0, true)
+		isEmpty, err := isVolumeEmpty(peer.settings.DataDirectory)
+		testutil.RequireNoError(t, err)
+		testutil.RequireEqual(t, "the directory has no store", isEmpty, !hasStores)
+	}
 
 	testutil.RequireNoError(t, os.WriteFile(v.getConfigPath(), []byte(configuration), 0o600))
 	testutil.RequireNoError(t, os.Rename(oldData, v.settings.DataDirectory))
-	_, err = ApplyLog(v.getConfigPath(), archives)
+	_, err := ApplyLog(v.getConfigPath(), archives)
 	requireErrorText(t, err, `was restored as "restored"`)
 }

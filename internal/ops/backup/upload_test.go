@@ -72,6 +72,7 @@ func TestUpload(t *testing.T) {
 		"a new directory copies during an outage":   checkNewDirectoryDuringOutage,
 		"a new directory fills an audit gap":        checkAuditGapIsFilled,
 		"a lost manifest stops no upload":           checkLostManifest,
+		"a deleted generation stops no upload":      checkDeletedGeneration,
 		"another cluster is refused":                checkOtherCluster,
 		"a late completion replaces no part":        checkLateCompletion,
 		"only a stored index is reported":           checkCopiedIndex,
@@ -173,6 +174,21 @@ func checkFailedBackupUpload(s *uploadScenario) {
 		requireErrorText(s.T, s.follow(), "upload", backupName)
 		s.requireCurrentBucket()
 	}
+}
+
+func checkDeletedGeneration(s *uploadScenario) {
+	options := s.options
+	s.options.BackupInterval = time.Nanosecond
+	s.requireUpload()
+	s.options = options
+	f := s.newFollower()
+	s.runSteps(f.copyLog, f.uploadLog)
+	testutil.RequireNoError(s, os.RemoveAll(getGenerationPath(s.options.Directory, 2)))
+	s.runSteps(f.copyLog, f.renewBackup, f.uploadLog, f.uploadBackupsAndAudit)
+	f.current.closeLog()
+	s.issueGrant("alice")
+	s.requireUpload()
+	s.requireCurrentCopy(s.options.Directory, 1, 3)
 }
 
 func checkLostManifest(s *uploadScenario) {
