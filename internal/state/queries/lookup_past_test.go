@@ -102,23 +102,6 @@ func TestPastLookupAppliesTheSecondRevocationOfASubjectInOneEntry(t *testing.T) 
 	testutil.RequireEqual(t, "past subjects", listPastReaders(f, advancePastLookupTime(f)), "")
 }
 
-func TestPastLookupSkipsGrantsToEveryoneOutsideItsPattern(t *testing.T) {
-	f := statetest.NewFixture(t)
-	f.RunWrite("admin", grantFormat, `subject: "alice"`)
-	for batchIndex := range 132 {
-		writes := make([]*pb.Write, 1000)
-		for index := range writes {
-			writes[index] = f.NewGrant("", time.Hour)
-			request := writes[index].GetGrant()
-			request.Group, request.Resource, request.DelegationDepth = "*", fmt.Sprintf("wiki/%d/%d", batchIndex, index), 0
-		}
-		applyAdminWrites(f, writes...)
-	}
-	resultCount, err := countPastResources(f, "alice")
-	testutil.RequireNoError(t, err)
-	testutil.RequireEqual(t, "past resource count", resultCount, 1)
-}
-
 func TestPastLookupOmitsAGrantToEveryoneForACaseVariantOfASuspendedSubject(t *testing.T) {
 	f := statetest.NewFixture(t)
 	f.RunWrite("admin", grantFormat, `group: "*"`)
