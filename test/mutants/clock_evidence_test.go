@@ -17,8 +17,9 @@ var manyClockFaultMutants = []mutant{
 	{
 		name:            "a round proves the time without a probe",
 		edits:           []edit{{estimateFile, "min(e.round, e.localRound)", "e.round"}},
-		scenario:        "TestThreeFreezesHideNoExpiry",
-		expectedFailure: `true time is outside the grant's validity`,
+		scenario:        "TestRoundAfterAnyNumberOfFreezesProvesTrueTime",
+		testPackage:     "protocol/clock",
+		expectedFailure: `does not contain true time`,
 	},
 	{
 		name:            "a leader waits for a silent witness",

@@ -8,6 +8,7 @@ import (
 
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/replica/witness"
+	"polaris.example/grantd/internal/wire"
 )
 
 // Two voters are down, so no other leader is elected during the freeze.
@@ -63,6 +64,13 @@ func TestEvidenceOfFrozenVotersConfirmsNoWrongWitness(t *testing.T) {
 func TestBaselineOfARunningVoterCorrectsTwoWrongWitnesses(t *testing.T) {
 	const duration = 300 * time.Millisecond
 	s := newScenario(t, Options{Seed: 1, MayFreeze: true})
+	// As a voter of version 0.5.0 does, b2 does not say that its witness has answered no probe.
+	s.network.intercept = func(_ link, envelope *wire.Envelope) bool {
+		if reply := envelope.GetLeaseReply(); reply != nil {
+			reply.EvidenceRound = nil
+		}
+		return false
+	}
 	s.stopVoters("a1", "a2")
 	frozen := s.getMachines("b1", "b2")
 	setWitnessFaults(frozen, witness.Fault{Mode: witness.ModeSilent})

@@ -3,10 +3,12 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"polaris.example/grantd/internal/replica/witness"
+	"polaris.example/grantd/internal/wire"
 )
 
 // rebootThreeDuringAStep leaves the only baselines on a2 and b2, which are cut off.
@@ -101,16 +103,20 @@ func TestStepOfOneWitnessBlocksNoVoterAfterAPowerLoss(t *testing.T) {
 }
 
 func TestStepOfOneWitnessHidesNoLaterStepOfAll(t *testing.T) {
-	for _, step := range []time.Duration{20 * time.Second, -3 * time.Second} {
-		t.Run(step.String(), func(t *testing.T) {
+	for index, step := range []time.Duration{20 * time.Second, -3 * time.Second, 20 * time.Second} {
+		// Without lease replies, only the heartbeats show the later step.
+		losesReplies := index == 2
+		t.Run(fmt.Sprint(step, " replies lost ", losesReplies), func(t *testing.T) {
 			s := newScenario(t, Options{Seed: 1, MarkBeyondRestore: true})
 			rebooted := s.getMachines("a1", "b1", "c1")
 			s.getMachine("c1").setWitnessFault(witness.Fault{Offset: step})
 			s.runFor(failoverTimeout)
 			// Of the rebooted voters, only c1 sees the other witnesses step.
 			s.stopVoters("a1", "b1")
+			s.network.intercept = func(_ link, envelope *wire.Envelope) bool { return losesReplies && envelope.GetLeaseReply() != nil }
 			s.setAllWitnessFaults(witness.Fault{Offset: step})
 			s.runFor(failoverTimeout)
+			s.network.intercept = nil
 			s.network.partitionMachines(s.getMachines("a2", "b2"), rebooted)
 			for _, m := range rebooted {
 				m.bootMachine()

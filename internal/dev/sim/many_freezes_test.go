@@ -96,16 +96,22 @@ func TestOldEvidenceOfTwoFrozenVotersConfirmsNoWrongWitnessOfAThird(t *testing.T
 	newScenario(t, getConfirmedOptions(1)).checkAfterThreeFreezesWithAWrongWitness(modeQuorum)
 }
 
-// checkAfterThreeFreezesWithAWrongWitness sends checks to a1, whose witness is behind by the length of the freeze.
+// checkAfterThreeFreezesWithAWrongWitness sends checks to a frozen follower, whose witness is behind by the length of the freeze.
+// The leader is frozen too, because its entries would raise the floor above that witness.
 func (s scenario) checkAfterThreeFreezesWithAWrongWitness(mode checkMode) {
 	const freezeDuration = 300 * time.Millisecond
-	frozen := s.getMachines("a1", "b1", "c1")
 	s.runFor(time.Second)
+	frozen := s.listLeaderAndOnePerOtherSite()
+	frozen[0], frozen[1] = frozen[1], frozen[0]
+	isFrozen := func(name string) bool { return slices.Contains(frozen, s.getMachine(name)) }
 	setWitnessFaults(frozen[1:], witness.Fault{Mode: witness.ModeSilent})
 	// Neither the evidence nor the baselines of the running voters reach the frozen ones.
 	s.network.intercept = func(path link, envelope *wire.Envelope) bool {
-		if reply := envelope.GetLeaseReply(); reply != nil && path.from[1] != '1' && path.to[1] == '1' {
+		if reply := envelope.GetLeaseReply(); reply != nil && !isFrozen(path.from) && isFrozen(path.to) {
 			reply.Evidence, reply.Baseline = nil, nil
+		} else if reply != nil && mode != modeQuorum {
+			// With replies as from version 0.5.0, only the confirmer exposes the freeze.
+			reply.EvidenceRound = nil
 		}
 		return false
 	}

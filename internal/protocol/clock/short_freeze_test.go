@@ -45,7 +45,9 @@ func TestSharedBoundFollowsNoSmallSteps(t *testing.T) {
 					c := newFullCluster(t, voterCount, siteDelay)
 					// A step below the width of an interval can put the floor ahead of true time.
 					c.hasFastSiteLinks, c.isFloorFixed = true, true
-					c.nodes[0].host = c.nodes[0].host.ChangeRate(c.elapsed, hostRate)
+					for _, node := range []*testNode{c.nodes[0], c.nodes[2]} {
+						node.host = node.host.ChangeRate(c.elapsed, hostRate)
+					}
 					for index := range time.Duration(stepCount) {
 						for _, node := range c.nodes {
 							c.setFault(node, witness.Fault{Offset: (index + 1) * 10 * time.Millisecond})
@@ -53,7 +55,7 @@ func TestSharedBoundFollowsNoSmallSteps(t *testing.T) {
 						}
 						c.runFor(300*time.Millisecond, nil)
 					}
-					for _, node := range c.nodes[1:] {
+					for _, node := range []*testNode{c.nodes[1], c.nodes[3], c.nodes[4]} {
 						interval, err := node.estimate.GetInterval(c.readClocks(node), 0, 0)
 						if lead := interval.Earliest.Sub(c.getTrueTime()); err != nil || lead > maxLead {
 							t.Errorf("%s: the lower bound is %v ahead of true time, with error %v", node.name, lead, err)
