@@ -29,7 +29,7 @@ var electionMutants = []mutant{
 	},
 	{
 		name:            "missing link waits for the placement delay",
-		edits:           []edit{{"protocol/election/handover.go", "isBetterConnected := compareConnectivity(cost, ownCost) < 0", "isBetterConnected := false"}},
+		edits:           []edit{{"protocol/election/handover.go", "compareConnectivity(cost, ownCost) < 0", "false"}},
 		scenario:        "TestConnectedMajorityServesBesideAPartlyConnectedLeader",
 		expectedFailure: healthyNodeRefuses,
 	},
