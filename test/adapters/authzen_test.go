@@ -192,14 +192,6 @@ func TestAuthZENDiscovery(t *testing.T) {
 	testutil.RequireEqual(t, "evaluations", metadata["access_evaluations_endpoint"], f.node.HTTPURL+evaluationsPath)
 }
 
-func TestAuthZENDiscoveryWithoutTLS(t *testing.T) {
-	server := harness.StartTestServer(t, []string{harness.GetExecutable(t)})
-	result := sendRequest(t, http.DefaultClient, http.MethodGet, server.HTTPURL, "/.well-known/authzen-configuration", "")
-	var metadata map[string]string
-	harness.RequireNoError(t, json.Unmarshal([]byte(result.body), &metadata))
-	testutil.RequireEqual(t, "evaluation", metadata["access_evaluation_endpoint"], server.HTTPURL+evaluationPath)
-}
-
 func TestAuthZENSearch(t *testing.T) {
 	f := newSharedFixture(t)
 	for _, pattern := range []string{"searched/a%2Fb", "searched/2/**", "searched/3/part", "other/4", "*/5"} {

@@ -10,8 +10,7 @@ import (
 	"polaris.example/grantd/internal/base/testutil"
 )
 
-// AuthZEN discovery returns https URLs at a listener without TLS.
-func TestKnownIssueAuthZENDiscoveryNamesHTTPSWithoutTLS(t *testing.T) {
+func TestAuthZENDiscoveryWithoutTLS(t *testing.T) {
 	f := startFixture(t)
 	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, f.httpURL+"/.well-known/authzen-configuration", nil)
 	testutil.RequireNoError(t, err)
@@ -20,16 +19,10 @@ func TestKnownIssueAuthZENDiscoveryNamesHTTPSWithoutTLS(t *testing.T) {
 	defer response.Body.Close()
 	var metadata map[string]any
 	testutil.RequireNoError(t, json.NewDecoder(response.Body).Decode(&metadata))
-	testutil.ExpectFailure(t, "policy_decision_point is https://", func() error {
-		if actual := metadata["policy_decision_point"]; actual != f.httpURL {
-			return fmt.Errorf("policy_decision_point is %v, expected %s", actual, f.httpURL)
-		}
-		return nil
-	})
+	testutil.RequireEqual[any](t, "policy_decision_point", metadata["policy_decision_point"], f.httpURL)
 }
 
-// One item of the wrong JSON type fails a whole AuthZEN batch.
-func TestKnownIssueItemOfTheWrongTypeFailsAnAuthZENBatch(t *testing.T) {
+func TestItemOfTheWrongTypeDoesNotFailAnAuthZENBatch(t *testing.T) {
 	const format = `{"subject": {"type": "user", "id": "alice"}, "action": {"name": "read"},
 		"evaluations": [{"resource": {"type": "reports", "id": "q1"}}, {"resource": {"type": "reports", "id": %s}}]}`
 	f := startFixture(t)
@@ -44,11 +37,5 @@ func TestKnownIssueItemOfTheWrongTypeFailsAnAuthZENBatch(t *testing.T) {
 		return response.StatusCode
 	}
 	testutil.RequireEqual(t, "status of a valid batch", postBatch(`"7"`), http.StatusOK)
-	statusCode := postBatch("7")
-	testutil.ExpectFailure(t, "the batch has status 400", func() error {
-		if statusCode != http.StatusOK {
-			return fmt.Errorf("the batch has status %d, expected a result for each item", statusCode)
-		}
-		return nil
-	})
+	testutil.RequireEqual(t, "status of a batch with a numeric ID", postBatch("7"), http.StatusOK)
 }
