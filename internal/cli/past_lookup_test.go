@@ -1,7 +1,6 @@
 package cli_test
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -14,8 +13,7 @@ import (
 	"polaris.example/grantd/internal/cli"
 )
 
-// The test server refuses a past lookup once its time is over an hour after a removal that cascades.
-func TestKnownIssueTestServerRefusesAPastLookupAfterAnHour(t *testing.T) {
+func TestTestServerAnswersAPastLookupAfterAnHour(t *testing.T) {
 	f := newApplyFixture(t)
 	admin := f.connectAs("")
 	result, err := admin.Grant(t.Context(),
@@ -30,10 +28,7 @@ func TestKnownIssueTestServerRefusesAPastLookupAfterAnHour(t *testing.T) {
 	exitCode := cli.Run(
 		[]string{"list-subjects", "read", "docs/a", "--at", at.AsTime().Format(time.RFC3339), "--plaintext", "--endpoint", f.address},
 		strings.NewReader(""), &output, &output)
-	testutil.ExpectFailure(t, "not all grants that a revocation", func() error {
-		if exitCode != 0 || strings.Contains(output.String(), "alice") {
-			return fmt.Errorf("exit code = %d and output = %q, expected 0 and no subject", exitCode, output.String())
-		}
-		return nil
-	})
+	if exitCode != 0 || strings.Contains(output.String(), "alice") {
+		t.Errorf("exit code = %d and output = %q, expected 0 and no subject", exitCode, output.String())
+	}
 }
