@@ -250,8 +250,11 @@ type LinkSubjectRequest struct {
 	// A subject of the person, which keeps its person_id.
 	Subject string `protobuf:"bytes,2,opt,name=subject,proto3" json:"subject,omitempty"`
 	// Another subject of the same person. The subjects that are already linked to it follow it.
-	OtherSubject  string `protobuf:"bytes,3,opt,name=other_subject,json=otherSubject,proto3" json:"other_subject,omitempty"`
-	Reason        string `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
+	OtherSubject string `protobuf:"bytes,3,opt,name=other_subject,json=otherSubject,proto3" json:"other_subject,omitempty"`
+	Reason       string `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
+	// In place of other_subject: subject is a certificate's, and its holder signs in under no other subject. UnlinkSubject undoes that.
+	// Without this or a link to a sign-in, that certificate and a sign-in cannot both take part in one access request.
+	HasNoSignIn   bool `protobuf:"varint,5,opt,name=has_no_sign_in,json=hasNoSignIn,proto3" json:"has_no_sign_in,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -312,6 +315,13 @@ func (x *LinkSubjectRequest) GetReason() string {
 		return x.Reason
 	}
 	return ""
+}
+
+func (x *LinkSubjectRequest) GetHasNoSignIn() bool {
+	if x != nil {
+		return x.HasNoSignIn
+	}
+	return false
 }
 
 type UnlinkSubjectRequest struct {
@@ -595,12 +605,13 @@ const file_grantd_v1_person_proto_rawDesc = "" +
 	"\x05roles\x18\x04 \x03(\v2\x16.grantd.v1.RoleBindingR\x05roles\x12'\n" +
 	"\x0fentitlement_ids\x18\x05 \x03(\tR\x0eentitlementIds\x12'\n" +
 	"\x0fassigned_groups\x18\x06 \x03(\tR\x0eassignedGroups\x12>\n" +
-	"\x1brefuses_earlier_credentials\x18\a \x01(\bR\x19refusesEarlierCredentials\"\x8e\x01\n" +
+	"\x1brefuses_earlier_credentials\x18\a \x01(\bR\x19refusesEarlierCredentials\"\xb3\x01\n" +
 	"\x12LinkSubjectRequest\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12#\n" +
 	"\rother_subject\x18\x03 \x01(\tR\fotherSubject\x12\x16\n" +
-	"\x06reason\x18\x04 \x01(\tR\x06reason\"k\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\x12#\n" +
+	"\x0ehas_no_sign_in\x18\x05 \x01(\bR\vhasNoSignIn\"k\n" +
 	"\x14UnlinkSubjectRequest\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x16\n" +

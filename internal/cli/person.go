@@ -90,16 +90,18 @@ func (t *table) addPersonFields(person *pb.Person) {
 
 func newPersonLinkCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "link SUBJECT OTHER_SUBJECT", Short: "Record that two subjects name one person",
+		Use: "link SUBJECT (OTHER_SUBJECT | --no-sign-in)", Short: "Record that two subjects name one person",
 		Long: "Record that two subjects name one person. Neither can then approve a request of the other, and a suspension\n" +
-			"or an offboarding covers both. They share no grant, group or role.",
-		Example: "  grantd person link oidc:alice@example.com user:alice",
+			"or an offboarding covers both. They share no grant, group or role.\n" +
+			"A certificate and a sign-in can take part in one request only once the certificate is linked, or marked with --no-sign-in.",
+		Example: "  grantd person link oidc:alice@example.com user:alice\n  grantd person link bot:deploy --no-sign-in",
 	}
 	request := &pb.LinkSubjectRequest{}
 	command.Flags().StringVar(&request.Subject, "subject", "", "a `subject` of the person")
 	command.Flags().StringVar(&request.OtherSubject, "other-subject", "", "another `subject` of the same person")
 	addReasonFlag(command, &request.Reason)
-	bindOperands(command, "subject", "other-subject")
+	command.Flags().BoolVar(&request.HasNoSignIn, "no-sign-in", false, "the holder of this certificate signs in under no other subject")
+	bindOperands(command, "subject", "other-subject|no-sign-in")
 	return newWriteCommand(command, &request.OperationId, func(ctx context.Context, c *client.Client) (*pb.WriteResult, error) {
 		return c.LinkSubject(ctx, request)
 	})

@@ -9,10 +9,12 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"polaris.example/grantd/internal/model"
 )
 
 // tokenNamespace starts the subjects of bearer tokens, unless the operator opts out.
-const tokenNamespace = "oidc"
+const tokenNamespace = model.TokenNamespace
 
 // DefaultMaxKeyAge is the default and the minimum of OIDC.MaxKeyAge.
 const DefaultMaxKeyAge = 5 * time.Minute

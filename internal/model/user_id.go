@@ -9,3 +9,6 @@ func HashUserID(id string) []byte {
 	digest := sha256.Sum256([]byte(id))
 	return digest[:userIDDigestLength]
 }
+
+// TokenNamespace starts the subjects of bearer tokens, unless the operator opts out.
+const TokenNamespace = "oidc"

@@ -53,6 +53,9 @@ func (f *fixture) runAsSubject(t *testing.T, subject string, arguments ...string
 	t.Helper()
 	credentials, err := f.cluster.IssueCredentials(subject)
 	harness.RequireNoError(t, err)
+	if arguments[0] == "request" || arguments[0] == "approve" {
+		f.runAsAdmin(t, "person", "link", subject, "--no-sign-in")
+	}
 	return f.runAsAdmin(t, append(arguments, "--cert-file", credentials.CertFile, "--key-file", credentials.KeyFile)...)
 }
 

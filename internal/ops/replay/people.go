@@ -10,7 +10,7 @@ import (
 // trackPeople adds the writes about people that remove authority: a link that no unlink has undone, and the confirmation of a new hire.
 func (h *lostHistory) trackPeople(event *pb.AuditEvent) {
 	switch write := event.GetWrite(); {
-	case write.GetLinkSubject() != nil:
+	case write.GetLinkSubject() != nil && !write.GetLinkSubject().HasNoSignIn:
 		h.revocations = append(h.revocations, newRepetition(event))
 	case write.GetUnlinkSubject() != nil:
 		h.undoLinks(write.GetUnlinkSubject().Subject)

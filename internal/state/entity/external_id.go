@@ -53,3 +53,12 @@ func GetExternalIDKey(externalID, subject string) string {
 		return externalID + "\x00" + domain
 	}
 }
+
+// GetNicknameKey returns a key that two users share if they have one externalID that is no generated ID, and one domain. It can be empty.
+func GetNicknameKey(externalID, subject string) string {
+	if externalID == "" || IsGeneratedID(externalID, subject) {
+		return ""
+	}
+	_, domain := splitAddress(subject)
+	return externalID + "\x00" + domain
+}

@@ -31,6 +31,8 @@ type Context struct {
 	expansionStepCount int
 	// deferredEffects run at the end of the current write, unless it is refused.
 	deferredEffects []func()
+	// hasRecordedToken is true once a write of the current proposal has recorded the token IDs of Caller.
+	hasRecordedToken bool
 	writeContext
 	// recordEventBytes is the size of the events in the last of records.
 	recordEventBytes int
@@ -72,7 +74,7 @@ func NewRecoveryContext(t *tables.Transaction, caller *wire.Caller) *Context {
 func (e *Context) BeginProposal(proposal *wire.Proposal) {
 	e.Caller = proposal.GetCaller()
 	e.ProposalFormat = migration.DecodeFormat(proposal.GetFormat())
-	e.call = nil
+	e.call, e.hasRecordedToken = nil, false
 }
 
 // GetPosition returns the current position within the log entry.
@@ -92,6 +94,9 @@ func (e *Context) RunOperation(op Operation, kind *writekind.Kind, requestHash [
 	describeRequest(e.Change, op)
 	if refusal := op.ExecuteWrite(e); refusal != nil {
 		e.Outcome, e.deferredEffects = NewFailedOutcome(refusal), nil
+	} else if !e.hasRecordedToken && len(e.Caller.GetUserIdDigests()) > 0 && e.HasRule(migration.EveryWriteRecordsTokenIDs) {
+		e.hasRecordedToken = true
+		e.GetPersonWriter().RecordTokenIDsWithinLimit(e.Caller)
 	}
 	for _, applyEffect := range e.deferredEffects {
 		applyEffect()

@@ -25,6 +25,8 @@ import (
 //	D u person_id    empty: the person has an unconfirmed activation
 //	D k person_id    pb.Person: it was suspended when its last subject passed to another person
 //	D q person_id    wire.StoredPersonReference: the person is undecided
+//	D j person_id    wire.StoredPersonReference: from format 6, an admin has linked two of its subjects
+//	D r subject      wire.StoredPersonReference: from format 6, the holder of that certificate has no sign-in
 const (
 	infixPerson             = 'o'
 	infixPersonOfSubject    = 'n'
@@ -36,6 +38,8 @@ const (
 	infixUndecidedPerson    = 'q'
 	infixSubjectsOfDigest   = 'c'
 	infixLinkedSpellings    = 'l'
+	infixLinkedPerson = 'j'
+	infixHolderWithoutSignIn = 'r'
 )
 
 // MaxPersonSubjectCount bounds the subjects of one person, and so the writes that derive from its suspension.

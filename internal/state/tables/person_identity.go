@@ -138,6 +138,13 @@ func (w PersonWriter) RecordTokenIDs(caller *wire.Caller) {
 	}
 }
 
+// RecordTokenIDsWithinLimit is RecordTokenIDs for a write that CheckTokenIDs must not refuse, such as a revocation.
+func (w PersonWriter) RecordTokenIDsWithinLimit(caller *wire.Caller) {
+	if w.CheckTokenIDs(caller) == nil {
+		w.RecordTokenIDs(caller)
+	}
+}
+
 // DeleteTokenIDs undoes RecordTokenIDs for a subject that passes to another person.
 func (w PersonWriter) DeleteTokenIDs(subject string) {
 	if nameKey := w.findByNameKey(infixTokenIDs, subject, &wire.StoredTokenIDs{}); nameKey != "" {

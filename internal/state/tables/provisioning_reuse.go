@@ -85,7 +85,7 @@ func (v *View) findExternalID(subject string) string {
 
 // RecordSuspendedUser lets an admin's suspension of subject, if there is one, follow the person with externalID.
 func (w DirectoryWriter) RecordSuspendedUser(externalID, subject string) {
-	if names := w.transaction.listExternalIDKeys(externalID, subject); len(names) > 0 && w.transaction.IsSuspendedByAdmin(subject, "") {
+	if names := w.transaction.listSuspendedUserKeys(externalID, subject); len(names) > 0 && w.transaction.IsSuspendedByAdmin(subject, "") {
 		w.transaction.putValue(newProvisioningKey(infixSuspendedUser, names[0]), &wire.StoredSuspendedUser{Subject: subject})
 	}
 }
@@ -96,7 +96,7 @@ func (w DirectoryWriter) deleteSuspendedUser(subject string) {
 		return
 	}
 	externalID := t.findExternalID(subject)
-	for _, name := range append(t.listExternalIDKeys(externalID, subject), externalID) {
+	for _, name := range append(t.listSuspendedUserKeys(externalID, subject), externalID) {
 		if t.getSuspendedUserSubject(name) == subject {
 			t.deleteValue(newProvisioningKey(infixSuspendedUser, name))
 		}
@@ -107,6 +107,29 @@ func (w DirectoryWriter) deleteSuspendedUser(subject string) {
 func (v *View) ListSuspendedUserSubjects(user *pb.DirectoryEntry) (subjects []string) {
 	for _, name := range v.listExternalIDKeys(user.ExternalId, user.Target) {
 		subjects = append(subjects, v.getSuspendedUserSubject(name))
+	}
+	return subjects
+}
+
+// listSuspendedUserKeys is listExternalIDKeys, and from Format6 also has keys for a nickname.
+func (v *View) listSuspendedUserKeys(externalID, subject string) []string {
+	if key := entity.GetNicknameKey(externalID, subject); key != "" && v.HasRule(migration.SuspensionsFollowNicknames) {
+		return []string{key, externalID}
+	}
+	return v.listExternalIDKeys(externalID, subject)
+}
+
+// ListSuspendedNicknameSubjects returns subjects under which an admin has suspended a deleted user with the nickname and the domain of user.
+func (t PersonTable) ListSuspendedNicknameSubjects(user *pb.DirectoryEntry) (subjects []string) {
+	key := entity.GetNicknameKey(user.ExternalId, user.Target)
+	if key == "" || !t.view.HasRule(migration.SuspensionsFollowNicknames) {
+		return nil
+	}
+	for _, name := range t.view.listSuspendedUserKeys(user.ExternalId, user.Target) {
+		subject := t.view.getSuspendedUserSubject(name)
+		if subject != "" && t.FindUser(subject).Revision == 0 && entity.GetNicknameKey(t.view.findExternalID(subject), subject) == key {
+			subjects = append(subjects, subject)
+		}
 	}
 	return subjects
 }

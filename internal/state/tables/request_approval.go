@@ -49,10 +49,7 @@ func (t RequestTable) DropVoidApprovals(q entity.Request) {
 	for position := len(q.Approvals) - 1; position >= 0; position-- {
 		approval := q.Approvals[position]
 		hasSubject := func(stored *wire.StoredApproval) bool { return stored.Subject == approval.Subject }
-		var stored *wire.StoredApproval
-		if index := slices.IndexFunc(q.Stored.Approvals, hasSubject); index >= 0 {
-			stored = q.Stored.Approvals[index]
-		}
+		stored := findStoredApproval(q, approval)
 		if isDuplicate[position] || t.hasApproverLeftGroup(approval, stored) || !t.IsApprovedBy(q, approval.Subject) ||
 			policy.IsSuspendedInAnyCase(approval.Subject) ||
 			t.IsCertificateWithdrawn(q, q.Stored.ApproverSerials[position], stored.GetCredential()) ||
@@ -62,6 +59,15 @@ func (t RequestTable) DropVoidApprovals(q entity.Request) {
 			q.Stored.Approvals = slices.DeleteFunc(q.Stored.Approvals, hasSubject)
 		}
 	}
+}
+
+// findStoredApproval returns nil for an approval from before Format4.
+func findStoredApproval(q entity.Request, approval *pb.Review) *wire.StoredApproval {
+	index := slices.IndexFunc(q.Stored.Approvals, func(stored *wire.StoredApproval) bool { return stored.Subject == approval.Subject })
+	if index < 0 {
+		return nil
+	}
+	return q.Stored.Approvals[index]
 }
 
 // hasApproverLeftGroup takes a nil stored for an approval from before Format4.
@@ -135,16 +141,17 @@ func (t RequestTable) IsApprovedByPerson(q entity.Request, caller *wire.Caller) 
 	})
 }
 
-// findDuplicateApprovals reports for each approval of q whether its person is the requester or an earlier approver.
+// findDuplicateApprovals reports for each approval of q whether its person is, or may be, the requester or an earlier approver.
 func (t RequestTable) findDuplicateApprovals(q entity.Request) (isDuplicate []bool) {
 	if len(q.Approvals) == 0 {
 		return nil
 	}
 	people := t.view.GetPersonTable()
-	earlier := []Identity{people.GetIdentity(q.Requester)}
-	for _, approval := range q.Approvals {
+	earlier, parties := []Identity{people.GetIdentity(q.Requester)}, listParties(q)
+	for position, approval := range q.Approvals {
 		identity := people.GetIdentity(approval.Subject)
-		isDuplicate, earlier = append(isDuplicate, slices.ContainsFunc(earlier, identity.IsSamePerson)), append(earlier, identity)
+		isUncertain := t.findUnknownHolder(parties[:1+position], parties[1+position]) != ""
+		isDuplicate, earlier = append(isDuplicate, isUncertain || slices.ContainsFunc(earlier, identity.IsSamePerson)), append(earlier, identity)
 	}
 	return isDuplicate
 }

@@ -110,6 +110,12 @@ func (o approveRequestOperation) ExecuteWrite(e *execution.Context) *apierror.Er
 	if refusal := cmp.Or(checkEntitlementActive(e, source, isLastApproval), checkApprovable(e, q)); refusal != nil {
 		return refusal
 	}
+	if subject := e.Requests.FindUnknownHolder(q, e.Caller); subject != "" {
+		return apierror.New(apierror.FailedPrecondition,
+			"request %s would involve a sign-in and the certificate of %s, which may be one person's; an admin must first run "+
+				`"grantd person link SUBJECT SIGN_IN_SUBJECT" for that certificate, or "grantd person link SUBJECT --no-sign-in"`,
+			q.RequestId, model.Quote(subject))
+	}
 	if refusal := e.GetPersonTable().CheckTokenIDs(e.Caller); refusal != nil {
 		return refusal
 	}

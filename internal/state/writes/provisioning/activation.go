@@ -14,7 +14,7 @@ import (
 // An unconfirmed activation may separate two holders of one entry. Until an admin has decided it, a
 // suspension covers both holders, and no right and no reinstatement passes from one to the other.
 
-// maxUnconfirmedActivationCount bounds the dormant rights of one user. A further activation is refused.
+// maxUnconfirmedActivationCount bounds the dormant rights of one user. A further activation merges the two oldest.
 const maxUnconfirmedActivationCount = 32
 
 // getLatestActivation returns nil if history has no unconfirmed activation.

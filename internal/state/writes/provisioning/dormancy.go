@@ -105,3 +105,49 @@ func isDormantGroupOutdated(e *execution.Context, user *pb.DirectoryEntry, dorma
 	return entry.Revision == 0 || e.CheckNoLaterRemoval(user, group, readIndex) != nil ||
 		!isListed && e.CheckNoLaterReplacement(&pb.DirectoryMemberRequest{GroupId: entry.EntryId, ReadIndex: readIndex}) != nil
 }
+
+// mergeOldestActivations moves the dormant rights of the oldest unconfirmed activation of user to the next, so that one decision covers both.
+func mergeOldestActivations(e *execution.Context, user *pb.DirectoryEntry) {
+	people, history := e.GetPersonWriter(), e.GetEntryHistory(user)
+	oldest, next := history.UnconfirmedActivations[0], history.UnconfirmedActivations[1]
+	dormancies := people.ListUserDormancies(user)
+	for _, merged := range dormancies {
+		if merged.Rights.Index != oldest.Index {
+			continue
+		}
+		people.DeleteDormancies([]tables.Dormancy{merged})
+		for _, later := range dormancies {
+			if later.NameKey == merged.NameKey && later.Rights.Index == next.Index {
+				addLaterDormancy(merged, later)
+			}
+		}
+		merged.Rights.Index = next.Index
+		people.PutDormancy(merged)
+	}
+	next.IsReinstated = next.IsReinstated && oldest.IsReinstated
+	history.UnconfirmedActivations = history.UnconfirmedActivations[1:]
+	e.Directory.PutEntryHistory(user, history)
+}
+
+// addLaterDormancy adds the rights of later to merged. Of two bindings of one role and subject, it keeps the later, which bounds their number.
+func addLaterDormancy(merged, later tables.Dormancy) {
+	mergeNames := func(target *[]string, names []string) { *target = entity.SortDistinct(append(*target, names...)) }
+	mergeNames(&merged.RequesterEntitlementIds, later.RequesterEntitlementIds)
+	mergeNames(&merged.ApproverEntitlementIds, later.ApproverEntitlementIds)
+	mergeNames(&merged.IssuerEntitlementIds, later.IssuerEntitlementIds)
+	mergeNames(&merged.DelegateEntitlementIds, later.DelegateEntitlementIds)
+	rights := merged.Rights
+	mergeNames(&rights.AssignedGroups, later.Rights.AssignedGroups)
+	rights.AssignedGroups = rights.AssignedGroups[:min(len(rights.AssignedGroups), model.MaxDirectGroups)]
+	rights.Roles = append(slices.DeleteFunc(rights.Roles, func(binding *pb.RoleBinding) bool {
+		return slices.ContainsFunc(later.Rights.Roles, func(other *pb.RoleBinding) bool {
+			return other.Role == binding.Role && other.Subject == binding.Subject
+		})
+	}), later.Rights.Roles...)
+	if !rights.RefusesEarlierCredentials {
+		rights.RefusesEarlierCredentials, merged.PreviousHistory = later.Rights.RefusesEarlierCredentials, later.PreviousHistory
+	}
+	rights.Time, merged.LastIndex = later.Rights.Time, later.LastIndex
+	merged.Provisioner = cmp.Or(later.Provisioner, merged.Provisioner)
+	merged.AssignmentsIndex = cmp.Or(merged.AssignmentsIndex, later.AssignmentsIndex)
+}

@@ -107,6 +107,9 @@ func mergePeople(e *execution.Context, person, other *pb.Person) {
 	if e.GetPersonTable().IsUndecided(other) {
 		e.GetPersonWriter().MarkUndecided(person)
 	}
+	if e.GetPersonTable().IsLinkedByAdmin(other) {
+		e.GetPersonWriter().MarkLinkedByAdmin(person)
+	}
 	if other.PersonId != "" && other.PersonId != person.PersonId {
 		e.GetPersonWriter().PutPerson(&pb.Person{PersonId: other.PersonId})
 	}

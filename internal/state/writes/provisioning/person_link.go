@@ -28,6 +28,12 @@ func validateLinkedSubject(field, subject string) *apierror.Error {
 }
 
 func (o linkSubjectOperation) ValidateRequest() *apierror.Error {
+	if o.GetHasNoSignIn() {
+		if o.OtherSubject != "" {
+			return apierror.NewInvalid(otherSubjectField, "cannot be combined with has_no_sign_in")
+		}
+		return validateLinkedSubject("subject", o.Subject)
+	}
 	failure := cmp.Or(validateLinkedSubject("subject", o.GetSubject()), validateLinkedSubject(otherSubjectField, o.GetOtherSubject()))
 	if failure == nil && o.Subject == o.OtherSubject {
 		return apierror.NewInvalid(otherSubjectField, "is %s, expected a subject that differs from subject", model.Quote(o.Subject))
@@ -35,15 +41,29 @@ func (o linkSubjectOperation) ValidateRequest() *apierror.Error {
 	return failure
 }
 
+func (o linkSubjectOperation) FindFormat6Feature() string {
+	if o.HasNoSignIn {
+		return "has_no_sign_in"
+	}
+	return ""
+}
+
 func (o linkSubjectOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
 	if refusal := e.Authorize(access.LinkSubjects, access.Cluster); refusal != nil {
 		return refusal
 	}
-	people := e.GetPersonTable()
+	people := e.GetPersonWriter()
+	if o.HasNoSignIn {
+		if e.HasNoEffect = people.HasNoSignIn(o.Subject); !e.HasNoEffect {
+			people.SetHasNoSignIn(o.Subject, true)
+		}
+		return nil
+	}
 	person, other := people.FindPerson(o.Subject), people.FindPerson(o.OtherSubject)
 	subjects := tables.ListPersonSubjects(person)
 	if people.GetNameKey(o.Subject) == people.GetNameKey(o.OtherSubject) ||
 		slices.ContainsFunc(tables.ListPersonSubjects(other), func(subject string) bool { return slices.Contains(subjects, subject) }) {
+		people.MarkLinkedByAdmin(person)
 		e.HasNoEffect = true
 		return nil
 	}
@@ -69,6 +89,7 @@ func (o linkSubjectOperation) ExecuteWrite(e *execution.Context) *apierror.Error
 	recordLaterSubjects(e, people.ListUsers(otherHolder), tables.ListPersonSubjects(holder))
 	mergePeople(e, person, other)
 	putPerson(e, person, newPersonID(e))
+	people.MarkLinkedByAdmin(person)
 	if isSuspendedByAdmin {
 		listNames(e, allSubjects).extendAdminSuspension(e)
 	}
@@ -98,7 +119,9 @@ func (o unlinkSubjectOperation) ExecuteWrite(e *execution.Context) *apierror.Err
 		return refusal
 	}
 	people := e.GetPersonWriter()
-	if len(tables.ListPersonSubjects(people.FindPerson(o.Subject))) == 1 && len(people.ListSubjectDigests(o.Subject)) == 0 {
+	if people.HasNoSignIn(o.Subject) {
+		people.SetHasNoSignIn(o.Subject, false)
+	} else if len(tables.ListPersonSubjects(people.FindPerson(o.Subject))) == 1 && len(people.ListSubjectDigests(o.Subject)) == 0 {
 		return apierror.NewForField(apierror.FailedPrecondition, "subject", "%s is linked to no other subject", model.Quote(o.Subject))
 	}
 	separated, remainder := splitPerson(e, people.FindPerson(o.Subject), []string{o.Subject})

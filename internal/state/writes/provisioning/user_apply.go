@@ -28,9 +28,13 @@ func (p *userPlan) applyEffects(e *execution.Context) {
 	if p.person != nil {
 		p.storePerson(e, personID, wasHolderSuspended)
 		p.mergedNames.extendAdminSuspension(e)
+		p.separateCorrectedUser(e)
 	}
 	for _, name := range p.dormantNames {
 		makeRightsDormant(e, p.user, name, dormantAssignments)
+	}
+	if len(p.history.UnconfirmedActivations) > maxUnconfirmedActivationCount && e.HasRule(migration.OldestActivationsAreMerged) {
+		mergeOldestActivations(e, p.user)
 	}
 	if dormantAssignments != nil {
 		indexDormantGroups(e, p.user, slices.Concat(dormantAssignments.Groups, dormantAssignments.DormantGroups))

@@ -24,6 +24,8 @@ type userPlan struct {
 	mergedNames  personNames
 	// spellingHolders have linked a letter case of the user's subject.
 	spellingHolders []*pb.Person
+	// separatedSubjects belong to the users with which only the former external ID has joined the user.
+	separatedSubjects []string
 	// excessSubjectCount, unless 0, is the number of subjects that the person would have beyond the limit.
 	excessSubjectCount int
 	// endedSubjects and offboardedNames are suspended, and the case variants of the former and the present subject lose their access.
@@ -72,6 +74,7 @@ func (p *userPlan) planPerson(e *execution.Context) {
 	if p.changesSubject && ignoresLetterCase(e, p.user) {
 		p.spellingHolders = people.ListPeopleOfSpellings(p.user.Target)
 	}
+	p.separatedSubjects = p.listSeparatedSubjects(e)
 	p.planMerges(e)
 	if p.previous.Active && !p.user.Active {
 		p.offboardedNames = listOffboardedLinks(e, p.previous)
@@ -207,6 +210,10 @@ func (p *userPlan) listSubjectsOfExternalID(e *execution.Context) []string {
 	subjects = slices.DeleteFunc(subjects, func(subject string) bool {
 		return e.HasRule(migration.PeopleHaveIDs) && !entity.IdentifiesOnePerson(externalID, p.user.Target, subject)
 	})
+	if p.previous.Revision == 0 {
+		// A provider can rename a user by a deletion and a creation. A nickname joins nobody, so a stranger is reinstated alone.
+		subjects = append(subjects, e.GetPersonTable().ListSuspendedNicknameSubjects(p.user)...)
+	}
 	return append(subjects, e.GetPersonTable().ListTokenSubjects(p.user)...)
 }
 
@@ -222,7 +229,8 @@ func (p *userPlan) checkEffects(e *execution.Context) *apierror.Error {
 	}
 	refusal := cmp.Or(e.Summary.CheckNotLastAdmin(refusedSubjects...),
 		p.formerVariants.checkNotRecoverySubject(e), p.offboardedNames.checkNotRecoverySubject(e), p.mergedNames.checkNotRecoverySubject(e))
-	if p.user.Active && !p.previous.Active && len(p.history.UnconfirmedActivations) > maxUnconfirmedActivationCount {
+	if p.user.Active && !p.previous.Active && len(p.history.UnconfirmedActivations) > maxUnconfirmedActivationCount &&
+		!e.HasRule(migration.OldestActivationsAreMerged) {
 		refusal = cmp.Or(refusal, apierror.NewForField(apierror.LimitExceeded, "entry.active",
 			`%s has the limit of %d unconfirmed activations; an admin must first run "grantd person confirm"`,
 			model.Quote(p.previous.Target), maxUnconfirmedActivationCount))

@@ -1,0 +1,94 @@
+package tables
+
+import (
+	"slices"
+	"strings"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/state/entity"
+	"polaris.example/grantd/internal/state/migration"
+	"polaris.example/grantd/internal/wire"
+)
+
+// Nothing in a certificate and a token shows whether one human holds both, so only an admin's statement tells them apart.
+
+// IsLinkedByAdmin reports whether an admin has linked two subjects of person since Format6.
+func (t PersonTable) IsLinkedByAdmin(person *pb.Person) bool {
+	return person.PersonId != "" && t.view.HasRule(migration.CorrectedExternalIDsSeparate) &&
+		t.view.getValue(newProvisioningKey(infixLinkedPerson, person.PersonId), &wire.StoredPersonReference{})
+}
+
+// MarkLinkedByAdmin makes IsLinkedByAdmin true for person, if it has an ID.
+func (w PersonWriter) MarkLinkedByAdmin(person *pb.Person) {
+	if person.PersonId != "" && w.view.HasRule(migration.CorrectedExternalIDsSeparate) {
+		w.transaction.putValue(newProvisioningKey(infixLinkedPerson, person.PersonId), &wire.StoredPersonReference{PersonId: person.PersonId})
+	}
+}
+
+// HasNoSignIn reports whether an admin has stated that the holder of the certificates of subject has no sign-in.
+func (t PersonTable) HasNoSignIn(subject string) bool {
+	return t.view.HasRule(migration.ApprovalsNeedKnownHolders) &&
+		t.view.getValue(newProvisioningKey(infixHolderWithoutSignIn, subject), &wire.StoredPersonReference{})
+}
+
+// SetHasNoSignIn sets the result of HasNoSignIn, which must differ.
+func (w PersonWriter) SetHasNoSignIn(subject string, hasNoSignIn bool) {
+	if key := newProvisioningKey(infixHolderWithoutSignIn, subject); hasNoSignIn {
+		w.transaction.putValue(key, &wire.StoredPersonReference{Subject: subject})
+	} else {
+		w.transaction.deleteValue(key)
+	}
+}
+
+// isHolderKnown reports whether the person of certificateSubject has a SCIM user, a sign-in, or the statement that it has none.
+// The prefix of tokenSubject shows which subjects are sign-ins in a cluster without the default prefix.
+func (t PersonTable) isHolderKnown(certificateSubject, tokenSubject string) bool {
+	person, tokenPrefix := t.FindPerson(certificateSubject), tokenSubject[:strings.Index(tokenSubject, ":")+1]
+	return len(person.DirectorySubjects) > 0 || slices.ContainsFunc(person.LinkedSubjects, func(subject string) bool {
+		isSignIn := strings.HasPrefix(subject, model.TokenNamespace) || subject[:strings.Index(subject, ":")+1] == tokenPrefix
+		return isSignIn && len(person.LinkedSubjects) > 1 || len(t.getTokenDigests(subject)) > 0 || t.HasNoSignIn(subject)
+	})
+}
+
+// party is the requester or an approver of a request, and the kind of its credential.
+type party struct {
+	subject                string
+	isCertificate, isToken bool
+}
+
+// newParty takes a nil credential for a request or an approval from before Format6.
+func newParty(subject, serial string, credential *wire.Caller) party {
+	isToken := serial == "" && (credential == nil || credential.TokenId != "" || len(credential.UserIdDigests) > 0)
+	return party{subject, serial != "", isToken}
+}
+
+// listParties returns the requester of q, and then the approver of each of its approvals.
+func listParties(q entity.Request) []party {
+	parties := []party{newParty(q.Requester, q.Stored.RequesterSerial, q.Stored.RequesterCredential)}
+	for position, approval := range q.Approvals {
+		parties = append(parties, newParty(approval.Subject, q.Stored.ApproverSerials[position], findStoredApproval(q, approval).GetCredential()))
+	}
+	return parties
+}
+
+// FindUnknownHolder returns "", or the subject of a certificate whose holder may be both caller and the requester or an approver of q.
+func (t RequestTable) FindUnknownHolder(q entity.Request, caller *wire.Caller) string {
+	return t.findUnknownHolder(listParties(q), newParty(caller.GetSubject(), caller.GetCertificateSerial(), caller))
+}
+
+func (t RequestTable) findUnknownHolder(earlier []party, added party) string {
+	if !t.view.HasRule(migration.ApprovalsNeedKnownHolders) {
+		return ""
+	}
+	for _, other := range earlier {
+		certificate, token := added, other
+		if other.isCertificate {
+			certificate, token = other, added
+		}
+		if certificate.isCertificate && token.isToken && !t.view.GetPersonTable().isHolderKnown(certificate.subject, token.subject) {
+			return certificate.subject
+		}
+	}
+	return ""
+}

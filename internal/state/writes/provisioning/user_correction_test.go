@@ -1,0 +1,103 @@
+package provisioning_test
+
+import (
+	"testing"
+	"time"
+
+	"polaris.example/grantd/internal/base/testutil"
+	"polaris.example/grantd/internal/state/migration"
+	"polaris.example/grantd/internal/state/statetest"
+)
+
+func TestSuspensionCoversATokenSubjectThatHasWritten(t *testing.T) {
+	runInFormats5And6(t, func(f *statetest.Fixture, isFormat6 bool) {
+		putActiveUser(f, "u", oktaID, "ann", 0)
+		parent := f.IssueGrant("new", time.Hour)
+		f.ExpectWriteBy(newTokenCaller("new", oktaID), f.NewDelegation(parent, "bot"), statetest.Succeeded)
+		f.ExpectWrite("admin", f.NewSuspension("ann"), statetest.Succeeded)
+		expectAccess(f, "new", !isFormat6)
+		expectAccess(f, "bot", !isFormat6)
+	})
+}
+
+// In each order, "s" suspends the first user, "d" deletes it, "r" reinstates it, and "6" upgrades.
+func TestRecreatedUserWithANicknameKeepsItsSuspension(t *testing.T) {
+	for order, isInherited := range map[string]bool{
+		"6sd": true, "6ds": true, "s6d": true, "sd6": true, "sd": false, "6d": false, "6s": false, "6sdr": false,
+	} {
+		for name, isSameDomain := range map[string]bool{"ann.lee@example.com": true, "lee@example.com": true, "ann@example.org": false} {
+			t.Run(order+"/"+name, func(t *testing.T) {
+				f := statetest.NewFixtureOfFormat(t, migration.Format5)
+				putActiveUser(f, "u", "ann", "ann@example.com", 0)
+				for _, step := range order {
+					map[rune]func(){
+						's': func() { f.ExpectWrite("admin", f.NewSuspension("ann@example.com"), statetest.Succeeded) },
+						'd': func() { f.RunWrite("admin", deletionFormat, "u") },
+						'r': func() { f.RunWrite("admin", `reinstate_subject {subject: "ann@example.com" overrides_offboarding: true}`) },
+						'6': func() { f.RaiseFormat(migration.Format6) },
+					}[step]()
+				}
+				putActiveUser(f, "v", "ann", name, 0)
+				testutil.RequireEqual(t, "suspension", f.Machine.GetSummary().Access.IsSuspended(name), isInherited && isSameDomain)
+				if isInherited && isSameDomain {
+					f.ExpectWrite("admin", f.NewReinstatement(name), statetest.Succeeded)
+					testutil.RequireEqual(t, "suspension of the deleted user", f.Machine.GetSummary().Access.IsSuspended("ann@example.com"), true)
+				}
+			})
+		}
+	}
+}
+
+func TestCorrectedExternalIDSeparatesUsersThatNoAdminHasLinked(t *testing.T) {
+	for _, isLinked := range []bool{false, true} {
+		runInFormats5And6(t, func(f *statetest.Fixture, isFormat6 bool) {
+			putActiveUser(f, "u", "100001", "ann", 0)
+			putActiveUser(f, "v", "100001", "robert", 0)
+			putActiveUser(f, "v", "100001", "bob", 1)
+			putActiveUser(f, "w", "100002", "bob-admin", 0)
+			if isLinked {
+				f.RunWrite("admin", `link_subject {subject: "ann" other_subject: "bob"}`)
+			}
+			putActiveUser(f, "v", "100002", "bob", 2)
+			putActiveUser(f, "x", "100001", "ann-admin", 0)
+			isSeparated := isFormat6 && !isLinked
+			for _, subject := range []string{"ann", "ann-admin", "bob", "bob-admin"} {
+				f.IssueGrant(subject, time.Hour)
+			}
+			f.ExpectWrite("admin", f.NewSuspension("robert"), statetest.Succeeded)
+			for subject, expected := range map[string]bool{"ann": isSeparated, "bob": false, "bob-admin": false} {
+				expectAccess(f, subject, expected)
+			}
+			if isSeparated {
+				f.ExpectWrite("admin", f.NewSuspension("ann"), statetest.Succeeded)
+				expectAccess(f, "ann-admin", false)
+			}
+		})
+	}
+}
+
+func TestActivationBeyondTheLimitMergesTheTwoOldest(t *testing.T) {
+	const limit = 32
+	runInFormats5And6(t, func(f *statetest.Fixture, isFormat6 bool) {
+		roles := []string{"auditor", "checker"}
+		for index := range limit + 1 {
+			putActiveUser(f, "u", "", "ann", 2*index)
+			if index < len(roles) {
+				f.ExpectWrite("admin", f.NewAddRole("ann", roles[index]), statetest.Succeeded)
+			}
+			f.RunWrite("admin", statetest.Deactivation)
+		}
+		result := f.ApplyWrites("admin", f.ParseWrite(statetest.PutUserFormat, "u", "ann", 2*limit+2))[0]
+		testutil.RequireEqual(f, "success of the activation", result.Error == nil, isFormat6)
+		if !isFormat6 {
+			return
+		}
+		testutil.RequireEqual(f, "count of dormant rights", len(getPerson(f, "ann").DormantRights), limit)
+		for range limit {
+			testutil.RequireEqual(f, "role count before the last confirmation", len(f.Machine.GetSummary().Access.ListBindings("ann")), 0)
+			f.RunWrite("admin", `confirm_person {subject: "ann" identity: RETURNING}`)
+		}
+		testutil.RequireEqual(f, "role count", len(f.Machine.GetSummary().Access.ListBindings("ann")), len(roles))
+		expectAuthentication(f, "ann", time.Hour, true)
+	})
+}
