@@ -132,7 +132,7 @@ func (m *Machine) applyEntry(t *tables.Transaction, entry Entry, applied *Applie
 	if entry.Data == nil {
 		return
 	}
-	previousFormat := t.Summary.GetClusterFormat()
+	previousFormat, previousFloor := t.Summary.GetClusterFormat(), t.Summary.Floor
 	t.Cluster.RaiseClusterFormat(entry.Data.GetClusterFormat())
 	t.Quotas.SetCapacity(entry.Data.GetCapacity())
 	isFirstStart := t.Summary.Membership.GetIndex() == 0
@@ -145,7 +145,7 @@ func (m *Machine) applyEntry(t *tables.Transaction, entry Entry, applied *Applie
 	e := execution.NewContext(t, &m.buffers)
 	e.Interval, e.ClockFailure = t.AdvanceFloor(entry.Data)
 	e.AuditMembers(entry.Data.GetColdStart(), isFirstStart)
-	migrateData(e, previousFormat)
+	migrateData(e, previousFormat, previousFloor)
 
 	for _, proposal := range entry.Data.GetProposals() {
 		m.applyProposal(e, proposal, applied)

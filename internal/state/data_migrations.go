@@ -1,6 +1,7 @@
 package state
 
 import (
+	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/state/execution"
 	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/writes/conditions"
@@ -26,11 +27,11 @@ var dataMigrations = []dataMigration{
 }
 
 // migrateData runs the migrations of the formats after previous, up to the cluster format, and continues one that takes several entries.
-func migrateData(e *execution.Context, previous migration.Format) {
+func migrateData(e *execution.Context, previous migration.Format, previousFloor model.Time) {
 	for _, m := range dataMigrations {
 		if previous < m.format && m.format <= e.Summary.GetClusterFormat() {
 			m.migrate(e)
 		}
 	}
-	provisioning.AdvancePersonRepair(e)
+	provisioning.AdvancePersonRepair(e, previous, previousFloor)
 }

@@ -28,17 +28,17 @@ import (
 //	D j person_id    wire.StoredPersonReference: from format 6, an admin has linked two of its subjects
 //	D r subject      wire.StoredPersonReference: from format 6, the holder of that certificate has no sign-in
 const (
-	infixPerson             = 'o'
-	infixPersonOfSubject    = 'n'
-	infixPersonOfExternalID = 'i'
-	infixTokenIDs           = 't'
-	infixDormancy           = 'd'
-	infixUnconfirmedPerson  = 'u'
-	infixSuspendedPerson    = 'k'
-	infixUndecidedPerson    = 'q'
-	infixSubjectsOfDigest   = 'c'
-	infixLinkedSpellings    = 'l'
-	infixLinkedPerson = 'j'
+	infixPerson              = 'o'
+	infixPersonOfSubject     = 'n'
+	infixPersonOfExternalID  = 'i'
+	infixTokenIDs            = 't'
+	infixDormancy            = 'd'
+	infixUnconfirmedPerson   = 'u'
+	infixSuspendedPerson     = 'k'
+	infixUndecidedPerson     = 'q'
+	infixSubjectsOfDigest    = 'c'
+	infixLinkedSpellings     = 'l'
+	infixLinkedPerson        = 'j'
 	infixHolderWithoutSignIn = 'r'
 )
 

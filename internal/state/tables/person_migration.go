@@ -8,8 +8,8 @@ import (
 	"polaris.example/grantd/internal/state/keyspace"
 )
 
-// maxMigratedKeyCount bounds the keys that one log entry migrates.
-const maxMigratedKeyCount = 2048
+// suspensionWeight is the cost of migrating a suspension, which searches every bucket, relative to that of another record.
+const suspensionWeight = 16
 
 // PersonMigrator converts the records of people to Format6. A record can have been deleted since its key was scanned.
 type PersonMigrator interface {
@@ -20,7 +20,7 @@ type PersonMigrator interface {
 	MigrateSuspension(subject string)
 }
 
-// IsPersonMigrationDue reports whether the next entry continues the migration of people, and must therefore start a transaction.
+// IsPersonMigrationDue reports whether the next entry can continue the migration of people, and must therefore start a transaction.
 func (s *Summary) IsPersonMigrationDue() bool { return len(s.personMigrationKey) > 0 }
 
 // StartMigration makes IsPersonMigrationDue true.
@@ -28,21 +28,22 @@ func (w PersonWriter) StartMigration() {
 	w.view.Summary.personMigrationKey = newProvisioningKey(infixPerson, "")
 }
 
-// AdvanceMigration passes the next records to migrator: first all people, then all users, and then all suspensions.
-func (w PersonWriter) AdvanceMigration(migrator PersonMigrator) {
+// AdvanceMigration passes the next records to migrator, up to a total of maxWeight: first people, then users, and then suspensions.
+func (w PersonWriter) AdvanceMigration(migrator PersonMigrator, maxWeight int) {
 	type phase struct {
 		prefix      []byte
+		weight      int
 		migrateName func(name string)
 	}
 	phases := []phase{
-		{newProvisioningKey(infixPerson, ""), func(personID string) { migrator.MigratePerson(w.getPerson(personID)) }},
-		{newProvisioningKey(infixTokenIDs, ""), w.indexTokenIDs},
-		{newEntryKey(pb.DirectoryEntry_USER, pb.DirectoryEntry_ENTRY_ID, ""), func(entryID string) {
+		{newProvisioningKey(infixPerson, ""), 1, func(personID string) { migrator.MigratePerson(w.getPerson(personID)) }},
+		{newProvisioningKey(infixTokenIDs, ""), 1, w.indexTokenIDs},
+		{newEntryKey(pb.DirectoryEntry_USER, pb.DirectoryEntry_ENTRY_ID, ""), 1, func(entryID string) {
 			migrator.MigrateUser(w.view.GetUserTable().GetEntry(pb.DirectoryEntry_ENTRY_ID, entryID))
 		}},
-		{[]byte{keyspace.PrefixSuspension}, migrator.MigrateSuspension},
+		{[]byte{keyspace.PrefixSuspension}, suspensionWeight, migrator.MigrateSuspension},
 	}
-	summary, remainingCount := w.view.Summary, maxMigratedKeyCount
+	summary, remainingWeight := w.view.Summary, maxWeight
 	first := slices.IndexFunc(phases, func(p phase) bool { return bytes.HasPrefix(summary.personMigrationKey, p.prefix) })
 	for index, p := range phases[first:] {
 		if index > 0 {
@@ -51,15 +52,15 @@ func (w PersonWriter) AdvanceMigration(migrator PersonMigrator) {
 		var keys [][]byte
 		w.view.scanRange(summary.personMigrationKey, getPrefixEnd(p.prefix), func(key, _ []byte) bool {
 			keys = append(keys, bytes.Clone(key))
-			return len(keys) <= remainingCount
+			return len(keys) <= remainingWeight/p.weight
 		})
 		for _, key := range keys {
-			if remainingCount == 0 || !migrator.HasBudget() {
+			if remainingWeight < p.weight || !migrator.HasBudget() {
 				summary.personMigrationKey = key
 				return
 			}
 			p.migrateName(string(key[len(p.prefix):]))
-			remainingCount--
+			remainingWeight -= p.weight
 		}
 	}
 	summary.personMigrationKey = nil

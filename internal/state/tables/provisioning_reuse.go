@@ -119,7 +119,7 @@ func (v *View) listSuspendedUserKeys(externalID, subject string) []string {
 	return v.listExternalIDKeys(externalID, subject)
 }
 
-// ListSuspendedNicknameSubjects returns subjects under which an admin has suspended a deleted user with the nickname and the domain of user.
+// ListSuspendedNicknameSubjects returns the subjects of suspended, deleted users with the nickname and the domain of user.
 func (t PersonTable) ListSuspendedNicknameSubjects(user *pb.DirectoryEntry) (subjects []string) {
 	key := entity.GetNicknameKey(user.ExternalId, user.Target)
 	if key == "" || !t.view.HasRule(migration.SuspensionsFollowNicknames) {

@@ -7,6 +7,7 @@ import (
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/statetest"
 )
 
@@ -54,8 +55,8 @@ func TestConfirmationDecidesOnlyTheActivationThatTheAdminHasSeen(t *testing.T) {
 	testutil.RequireEqual(t, "role", f.Machine.GetSummary().Access.ListBindings("ann")[0].Role, "checker")
 }
 
-func TestUnconfirmedActivationsAreLimited(t *testing.T) {
-	f := statetest.NewFixture(t)
+func TestUnconfirmedActivationsAreLimitedInFormat5(t *testing.T) {
+	f := statetest.NewFixtureOfFormat(t, migration.Format5)
 	for index := range 33 {
 		putActiveUser(f, "u", "", "ann", 2*index)
 		f.RunWrite("admin", statetest.Deactivation)

@@ -20,7 +20,7 @@ func newHolder(subject string) *wire.Caller {
 	case strings.HasPrefix(subject, "oidc:"):
 		return newTokenCaller(subject, subject)
 	case strings.HasPrefix(subject, "oidc-"):
-		caller.TokenId = model.NewTokenID(model.MaxTime, []byte(subject))
+		caller.CertificateSerial, caller.TokenId = "", model.NewTokenID(model.MaxTime, []byte(subject))
 	default:
 		caller.CertificateSerial = fmt.Sprintf("%x", subject)
 	}

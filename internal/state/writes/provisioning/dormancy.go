@@ -106,7 +106,7 @@ func isDormantGroupOutdated(e *execution.Context, user *pb.DirectoryEntry, dorma
 		!isListed && e.CheckNoLaterReplacement(&pb.DirectoryMemberRequest{GroupId: entry.EntryId, ReadIndex: readIndex}) != nil
 }
 
-// mergeOldestActivations moves the dormant rights of the oldest unconfirmed activation of user to the next, so that one decision covers both.
+// mergeOldestActivations moves the dormant rights of the oldest unconfirmed activation of user to the next one.
 func mergeOldestActivations(e *execution.Context, user *pb.DirectoryEntry) {
 	people, history := e.GetPersonWriter(), e.GetEntryHistory(user)
 	oldest, next := history.UnconfirmedActivations[0], history.UnconfirmedActivations[1]
@@ -129,7 +129,7 @@ func mergeOldestActivations(e *execution.Context, user *pb.DirectoryEntry) {
 	e.Directory.PutEntryHistory(user, history)
 }
 
-// addLaterDormancy adds the rights of later to merged. Of two bindings of one role and subject, it keeps the later, which bounds their number.
+// addLaterDormancy adds the rights of later to merged. Of two bindings of one role and subject, it keeps the later.
 func addLaterDormancy(merged, later tables.Dormancy) {
 	mergeNames := func(target *[]string, names []string) { *target = entity.SortDistinct(append(*target, names...)) }
 	mergeNames(&merged.RequesterEntitlementIds, later.RequesterEntitlementIds)

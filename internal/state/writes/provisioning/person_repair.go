@@ -2,12 +2,14 @@ package provisioning
 
 import (
 	"slices"
+	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/state/entity"
 	"polaris.example/grantd/internal/state/execution"
 	"polaris.example/grantd/internal/state/keyspace"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/wire"
 )
@@ -19,17 +21,30 @@ import (
 // maxRepairedSubjectCount replaces tables.MaxPersonSubjectCount in the repair, which cannot refuse a user.
 const maxRepairedSubjectCount = 4 * tables.MaxPersonSubjectCount
 
+// The repair has repairWeightPerPeriod for each repairPeriod of the floor, and one log entry takes at most maxRepairPeriodCount.
+const (
+	repairPeriod          = 100 * time.Millisecond
+	repairWeightPerPeriod = 256
+	maxRepairPeriodCount  = 8
+)
+
 // StartPersonRepair schedules the repair, and excludes the suspended subjects from the grants to everyone.
 func StartPersonRepair(e *execution.Context) {
 	tables.PublishSuspensions(e.Transaction)
 	e.GetPersonWriter().StartMigration()
 }
 
-// AdvancePersonRepair does the part of the repair that fits in the current log entry, if one is in progress.
-func AdvancePersonRepair(e *execution.Context) {
-	if e.Summary.IsPersonMigrationDue() {
+// AdvancePersonRepair does the part of the repair that is due in the current log entry, if one is in progress. previousFormat
+// and previousFloor precede that entry. The floor sets the pace, so that the repair takes a bounded share of apply at any rate of entries.
+func AdvancePersonRepair(e *execution.Context, previousFormat migration.Format, previousFloor model.Time) {
+	periodCount := int(min(e.Summary.Floor/model.Time(repairPeriod)-previousFloor/model.Time(repairPeriod), maxRepairPeriodCount))
+	if previousFormat < migration.Format6 {
+		periodCount = maxRepairPeriodCount
+	}
+	if e.Summary.IsPersonMigrationDue() && periodCount > 0 {
 		beginMigration(e)
-		e.GetPersonWriter().AdvanceMigration(personRepair{e, e.Listings.ListSearchedBuckets(false), areSubjectsUserNames(e)})
+		repair := personRepair{e, e.Listings.ListSearchedBuckets(false), areSubjectsUserNames(e)}
+		e.GetPersonWriter().AdvanceMigration(repair, periodCount*repairWeightPerPeriod)
 	}
 }
 

@@ -152,8 +152,28 @@ func TestRepairContinuesInLaterEntriesAndAfterARestart(t *testing.T) {
 	testutil.RequireEqual(t, "format 5 leaves grants", countAllowed() > 0, true)
 	f.RaiseFormat(migration.Format6)
 	f.ReopenMachine(state.Options{})
-	for entryCount := 0; f.Machine.GetSummary().IsPersonMigrationDue() && entryCount < 10; entryCount++ {
+	for entryCount := 0; f.Machine.GetSummary().IsPersonMigrationDue() && entryCount < 100; entryCount++ {
 		f.AdvanceTime(time.Second)
 	}
 	testutil.RequireEqual(t, "allowed count", countAllowed(), 0)
+}
+
+func TestRepairAdvancesWithTheFloorAndNotWithEachEntry(t *testing.T) {
+	const userCount = 400
+	f := statetest.NewFixtureOfFormat(t, migration.Format5)
+	for user := range userCount {
+		f.ApplyWrites("admin", f.NewSuspension(fmt.Sprint("user-", user)))
+	}
+	f.RaiseFormat(migration.Format6)
+	for range 50 {
+		f.IssueGrant("alice", time.Hour)
+	}
+	isDue := func() bool { return f.Machine.GetSummary().IsPersonMigrationDue() }
+	testutil.RequireEqual(t, "the repair is due after entries at one floor", isDue(), true)
+	f.AdvanceTime(time.Hour)
+	testutil.RequireEqual(t, "the repair is due after one late entry", isDue(), true)
+	for range 200 {
+		f.AdvanceTime(10 * time.Millisecond)
+	}
+	testutil.RequireEqual(t, "the repair is due after two more seconds", isDue(), false)
 }

@@ -75,6 +75,7 @@ func TestPersonCountsOnceInARequest(t *testing.T) {
 			f = statetest.NewFixture(t)
 			bobID, carolID := addSecondName(f, "bob", "carol")
 			request = f.RequestAccess(2)
+			f.RunWrite("admin", `link_subject {subject: "alice" has_no_sign_in: true}`)
 			f.ExpectWriteBy(newTokenCaller("bob", bobID), f.NewApproval(request), statetest.Succeeded)
 			f.ExpectWriteBy(newTokenCaller("carol", carolID), f.NewApproval(request), apierror.FailedPrecondition, "already approved")
 		})

@@ -33,7 +33,9 @@ func TestRecreatedUserWithANicknameKeepsItsSuspension(t *testing.T) {
 					map[rune]func(){
 						's': func() { f.ExpectWrite("admin", f.NewSuspension("ann@example.com"), statetest.Succeeded) },
 						'd': func() { f.RunWrite("admin", deletionFormat, "u") },
-						'r': func() { f.RunWrite("admin", `reinstate_subject {subject: "ann@example.com" overrides_offboarding: true}`) },
+						'r': func() {
+							f.RunWrite("admin", `reinstate_subject {subject: "ann@example.com" overrides_offboarding: true}`)
+						},
 						'6': func() { f.RaiseFormat(migration.Format6) },
 					}[step]()
 				}
