@@ -25,7 +25,7 @@ const (
 	freezeRule        = `put_deny_rule {name: "freeze" resource: "prod/**" actions: "read" except_groups: "oncall" ttl {seconds: 3600}}`
 	prodAuditor       = `add_role {subject: "carol" role: "auditor" scopes: "prod/**"}`
 	accessRequest     = `request_access {entitlement: "database" all_actions: true justification: "incident" ttl {seconds: 60}}`
-	entitlementFormat = `create_entitlement {entitlement {
+	entitlementFormat = `create_entitlement {grants_at_once: true entitlement {
 		name: "database" requesters {subjects: "alice"} resource: "prod/db" actions: "read" %s}}`
 	approvalPolicy = `required_approvals: 1 approvers {subjects: "bob"}`
 )
