@@ -153,7 +153,7 @@ func (s *devSignIn) createSamples(c *console, request *http.Request) error {
 		_, err := p.runWrite(func(operationID string) (*pb.WriteResult, error) {
 			return p.elevation.CreateEntitlement(
 				request.Context(),
-				&pb.CreateEntitlementRequest{OperationId: operationID, Entitlement: sample, Reason: "Sample of the dev console"},
+				&pb.CreateEntitlementRequest{OperationId: operationID, Entitlement: sample, Reason: "Sample of the dev console", GrantsAtOnce: true},
 			)
 		})
 		if err != nil {
