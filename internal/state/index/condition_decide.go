@@ -60,16 +60,6 @@ func (c *conditionResult) getRank() rank {
 	}
 }
 
-// rankConditions returns the highest rank that the conditions of grant leave it.
-func (r policyReader) rankConditions(grant *storedGrant, current *scan) rank {
-	result := r.evaluateConditions(grant)
-	if result.Reason != pb.Reason_ALLOWED {
-		// The grant can rank higher for another query, so the scan must not be cached.
-		current.isOutdated, current.required.minIndex = true, max(current.required.minIndex, result.ChangedIndex)
-	}
-	return result.getRank()
-}
-
 // evaluateConditions evaluates those of grant and its ancestors.
 func (r policyReader) evaluateConditions(grant *storedGrant) conditionResult {
 	result, scope := conditionResult{Decision: unrestricted}, &r.conditions
@@ -95,12 +85,17 @@ func (r policyReader) addDelegatorGroups(name reference, owner, descendant *stor
 	}
 	r.hasReadDelegatorGroups = true
 	for child := descendant; child != owner && result.Reason != pb.Reason_CONDITION_FAILED; child = r.arena.getGrant(child.parent) {
-		held := child.parent
-		if path := child.getPath(); len(path) > 0 {
-			held = path[0] // A member has delegated its group's grant.
-		}
-		r.addRequiredGroups(name, version, r.arena.getGrant(held).subject, result)
+		r.addRequiredGroups(name, version, r.arena.getDelegator(child), result)
 	}
+}
+
+// getDelegator returns the subject that passed on the parent of child.
+func (a *arena) getDelegator(child *storedGrant) reference {
+	held := child.parent
+	if path := child.getPath(); len(path) > 0 {
+		held = path[0] // A member has delegated its group's grant.
+	}
+	return a.getGrant(held).subject
 }
 
 // walkConditions visits each condition of grant and its ancestors, with the grant that names it.

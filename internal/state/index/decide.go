@@ -10,7 +10,7 @@ const batchWidth = model.QueryGroupSize
 
 // Decide answers a valid query as of a horizon that the writer has reached, at a
 // time within interval. interval.Earliest must be at least at.Floor. It does not wait,
-// and allocates only in the expressions of conditions.
+// and allocates only for grants with conditions.
 //
 // Among the matching grants, ALLOWED takes precedence over VALIDITY_UNCERTAIN,
 // CONTEXT_MISSING, CONDITION_FAILED and NOT_YET_VALID, in this order; each names the subject's oldest such grant, or else

@@ -133,7 +133,7 @@ func (r *reader) walkEdgeItem(node *listNode, position int, walk *edgeWalk, visi
 		return r.walkEdgeNode(getNodeItems[listBranch[edge]](node)[position].child, walk, visit)
 	}
 	next, current := &getNodeItems[edge](node)[position], scan{scanResult: scanResult{required: noConditions}}
-	r.scanTree(next.memberships, &current)
+	policyReader{r}.scanRoot(next.memberships, &current)
 	if current.best.rank > rankEnded {
 		walk.isStopped = !visit(next, current.best.rank)
 		return ending{}, false

@@ -38,6 +38,7 @@ type Index struct {
 	grantCount        atomic.Int64
 	// lastReclaimedExpiry is the result of GetLastReclaimedExpiry.
 	lastReclaimedExpiry atomic.Int64
+	representatives     representativeTable
 
 	// The remaining fields belong to the writer.
 	DenyRuleWriter

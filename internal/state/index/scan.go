@@ -121,11 +121,14 @@ type scanResult struct {
 	required conditions
 	// editCount is that of the node's cache before the scan.
 	editCount uint64
+	// representativesHash identifies the links whose conditions the query must evaluate, which best leaves out. It is 0 if there are none.
+	representativesHash uint64
 }
 
 type scan struct {
 	scanResult
-	// isOutdated is set if a condition, or a write that the reader must not see, has affected a link. The result is then not cached.
+	// isOutdated is set if a grant with conditions has allowed, or a write that the reader must not see has affected a link.
+	// The result is then not cached.
 	isOutdated bool
 	// isFinished is set if no later link can change the result.
 	isFinished bool
@@ -136,10 +139,14 @@ func (r *reader) findBest(tree reference) (best candidate, endedIndex uint64) {
 	var current scan
 	current.required = noConditions
 	if r.arena.getNode(tree) == nil {
-		best = r.rankLink(tree, &current)
+		if best = r.rankLink(tree, &current); (policyReader{r}).needsConditions(best) {
+			var conditional conditionalScan
+			policyReader{r}.evaluateLink(best, &current, &conditional)
+			return conditional.best, max(current.required.minIndex, conditional.changedIndex)
+		}
 		return best, current.required.minIndex
 	}
-	r.scanTree(tree, &current)
+	policyReader{r}.scanRoot(tree, &current)
 	return current.best, current.required.minIndex
 }
 
@@ -163,25 +170,33 @@ func (r *reader) walkLiveLinks(tree reference, visit func(candidate)) (endedInde
 	return endedIndex
 }
 
-// scanTree adds the links of a tree to current. It descends only into the nodes in which the rank of
-// a link has changed since the last scan, so each change costs one path from the root, once.
-func (r *reader) scanTree(tree reference, current *scan) {
+// scanTree adds the links of a tree to current, or to conditional if they need their conditions. It descends only into the nodes
+// in which the rank of a link has changed since the last scan, so each change costs one path from the root, once.
+func (r *reader) scanTree(tree reference, current *scan, conditional *conditionalScan) {
 	node := r.arena.getNode(tree)
 	if node == nil {
-		current.best.keepBetter(r.rankLink(tree, current))
+		if found := r.rankLink(tree, current); (policyReader{r}).needsConditions(found) {
+			policyReader{r}.addConditionalLink(found, current, conditional)
+		} else {
+			current.best.keepBetter(found)
+		}
 		return
 	}
 	r.meter.countStep()
 	var inner scan
-	if !r.restoreScan(node, &inner) {
+	if !r.restoreScan(node, &inner, conditional) {
+		firstPosition := conditional.countRepresentatives()
 		inner = scan{scanResult: scanResult{required: noConditions}}
 		if node.hasCache() {
 			inner.editCount = node.getCache().editCount.Load()
 		}
 		for position := 0; position < int(node.childCount) && !inner.isFinished; position++ {
-			r.scanTree(node.getChild(position), &inner)
+			r.scanTree(node.getChild(position), &inner, conditional)
 		}
 		if node.hasCache() && !inner.isOutdated && !r.isFuture {
+			if conditional.countRepresentatives() > firstPosition {
+				inner.representativesHash = policyReader{r}.storeRepresentatives(conditional.buffers, firstPosition)
+			}
 			node.getCache().storeResult(&inner.scanResult, r.index)
 		}
 	}
@@ -191,16 +206,19 @@ func (r *reader) scanTree(tree reference, current *scan) {
 }
 
 // restoreScan fills restored and returns true if the node has a cached result that holds for this reader.
-func (r *reader) restoreScan(node *treeNode, restored *scan) bool {
+func (r *reader) restoreScan(node *treeNode, restored *scan, conditional *conditionalScan) bool {
 	if !node.hasCache() || !node.getCache().loadResult(&restored.scanResult, r.index.emptyCacheVersion) ||
 		!restored.required.includesReader(r) {
 		return false
 	}
 	// No link has risen in rank, but the best may have fallen.
-	return restored.best.rank == rankNone || r.rankLink(restored.best.link, restored).rank == restored.best.rank
+	if restored.best.rank != rankNone && r.rankLink(restored.best.link, restored).rank != restored.best.rank {
+		return false
+	}
+	return restored.representativesHash == 0 || policyReader{r}.restoreRepresentatives(restored, conditional)
 }
 
-// rankLink returns what one link answers, and narrows current.required to the readers for which it ranks no higher.
+// rankLink returns what one link answers before its conditions, and narrows current.required to the readers for which it ranks no higher.
 func (r *reader) rankLink(ref reference, current *scan) candidate {
 	r.meter.countStep()
 	member := r.arena.getLink(ref)
@@ -224,10 +242,7 @@ func (r *reader) rankLink(ref reference, current *scan) candidate {
 		current.required.minIndex = max(current.required.minIndex, expiryIndex)
 	}
 	grantRank := r.rankGrant(grant, expiresAt, &current.required)
-	if grant.hasFlag(flagConditions) && grantRank >= rankUncertain {
-		grantRank = min(grantRank, policyReader{r}.rankConditions(grant, current))
-	}
-	current.isOutdated, current.isFinished = current.isOutdated || isSuperseded, grantRank == rankAllowed
+	current.isOutdated, current.isFinished = current.isOutdated || isSuperseded, grantRank == rankAllowed && !grant.hasFlag(flagConditions)
 	return candidate{grant.sequence, ref, grantRank}
 }
 

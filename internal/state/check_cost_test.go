@@ -1,7 +1,6 @@
 package state_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -12,8 +11,7 @@ import (
 	"polaris.example/grantd/internal/state/statetest"
 )
 
-// The work of a check grows with the subject's delegations whose conditions do not hold, although a group's grant allows it.
-func TestKnownIssueCheckExaminesEveryConditionalDelegation(t *testing.T) {
+func TestCheckStepsDoNotGrowWithConditionalDelegations(t *testing.T) {
 	const delegationCount = 2000
 	f, _, _ := statetest.NewGroupFixture(t)
 	f.RunWrite("admin", `put_condition {name: "never" expression: "false"}`)
@@ -28,10 +26,7 @@ func TestKnownIssueCheckExaminesEveryConditionalDelegation(t *testing.T) {
 		f.Machine.GetIndex().DecideWithinBudget(queries, f.Machine.GetSummary().GetHorizon(), f.GetInterval(), decisions, &budget)
 	}
 	testutil.RequireEqual(t, "reason", decisions[0].Reason, pb.Reason_ALLOWED)
-	testutil.ExpectFailure(t, "metered steps", func() error {
-		if budget.StepCount >= delegationCount {
-			return fmt.Errorf("a check beside %d delegations takes %d metered steps", delegationCount, budget.StepCount)
-		}
-		return nil
-	})
+	if budget.StepCount >= delegationCount {
+		t.Errorf("a check beside %d delegations takes %d metered steps", delegationCount, budget.StepCount)
+	}
 }
