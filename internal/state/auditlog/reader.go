@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"fmt"
 
+	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/state/keyspace"
 	"polaris.example/grantd/internal/state/kv"
 	"polaris.example/grantd/internal/wire"
 )
@@ -33,6 +35,14 @@ type Reader struct {
 
 	unfinishedHistory *inheritance
 	err               error
+}
+
+// WalkLaterRecords visits the stored records that follow record in its log entry.
+func (r *Reader) WalkLaterRecords(record *pb.AuditRecord, visit func(*pb.AuditRecord) (shouldContinue bool)) {
+	r.scanRange(newSequencePrefix(keyspace.PrefixAudit, record.Sequence+1), []byte{keyspace.PrefixAudit + 1}, func(key, value []byte) bool {
+		stored, isDecoded := r.decodeRecord(key, value)
+		return isDecoded && stored.Record.Index == record.Index && visit(stored.Record)
+	})
 }
 
 // GetError returns the first storage failure.

@@ -28,13 +28,17 @@ type resolver struct {
 	grantees       []string
 	isRevokedIndex map[uint64]bool
 	deletions      *tables.GroupDeletionFinder
+	// creatingSequences and isSuccessorRead are the cache of isCreatedAfter. They are keyed by the ID and by the sequence of a record.
+	creatingSequences map[model.ID]uint64
+	isSuccessorRead   map[uint64]bool
 }
 
 // NewResolver returns a resolver that is valid until snapshot is closed.
 func NewResolver(snapshot *tables.Snapshot) auditlog.CascadeResolver {
 	return &resolver{
 		view: snapshot, idsByListing: map[keyspace.Listing][]model.ID{}, recordsByID: map[model.ID]entity.Grant{},
-		deletions: tables.NewGroupDeletionFinder(snapshot.View),
+		deletions:         tables.NewGroupDeletionFinder(snapshot.View),
+		creatingSequences: map[model.ID]uint64{}, isSuccessorRead: map[uint64]bool{},
 	}
 }
 
@@ -89,6 +93,27 @@ func (r *resolver) resolveRecord(result *wire.SegmentRecord, grantees []string) 
 			}
 		}
 	}
+}
+
+// isCreatedAfter reports whether a later audit record of the same log entry creates the grant or the membership with id.
+func (r *resolver) isCreatedAfter(id model.ID, record *pb.AuditRecord) bool {
+	if !r.isSuccessorRead[record.Sequence] {
+		r.isSuccessorRead[record.Sequence] = true
+		log := r.view.NewAuditReader(nil)
+		log.WalkLaterRecords(record, func(later *pb.AuditRecord) bool {
+			for event := range audit.WalkEvents(later) {
+				for _, created := range listCreatedIDs(event) {
+					r.creatingSequences[created] = later.Sequence
+				}
+			}
+			r.afterStep()
+			wasRead := r.isSuccessorRead[later.Sequence]
+			r.isSuccessorRead[later.Sequence] = true
+			return !wasRead
+		})
+		r.view.SetError(log.GetError())
+	}
+	return r.creatingSequences[id] > record.Sequence
 }
 
 // hasRevokedGrant reports whether revokedIndex ended a grant of one of grantees. If not, a search for them skips that record's traversal.

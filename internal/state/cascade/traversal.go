@@ -17,7 +17,7 @@ type traversal struct {
 	record *pb.AuditRecord
 	// selectedGrantees is the argument of ResolveCascades.
 	selectedGrantees []string
-	// isUncreated has the grants and memberships that the later events create. The other records of the log entry can create some too.
+	// isUncreated has the grants and memberships that the later events of record create.
 	isUncreated map[model.ID]bool
 	// isVisited and isListedMembership are needed because a batch can revoke one tree many times, or each of its subtrees.
 	isVisited, isListedMembership map[model.ID]bool
@@ -46,7 +46,8 @@ func (t *traversal) listEnds(change *pb.Change) []*pb.Change {
 
 // isCandidate reports whether the present event can have ended the grant or the membership with id, by its creation.
 func (t *traversal) isCandidate(id model.ID) bool {
-	return id.GetIndex() < t.record.Index && !t.isRepeated || id.GetIndex() == t.record.Index && !t.isUncreated[id]
+	return id.GetIndex() < t.record.Index && !t.isRepeated ||
+		id.GetIndex() == t.record.Index && !t.isUncreated[id] && !t.isCreatedAfter(id, t.record)
 }
 
 // listMembershipEnds returns the memberships that ended with the subject or the group that change removed.
