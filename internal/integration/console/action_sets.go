@@ -21,12 +21,13 @@ func (r recordReader) listActionSets() (list[*pb.ActionSet], error) {
 	})
 }
 
-// fetchActionSet returns nil for a set that does not exist. It reads each set once, by name, because a list omits those of other tenants.
+// fetchActionSet also returns a deleted set, and nil for one that the user may not read or that never existed.
+// It reads each set once, by name, because a list omits those of other tenants.
 func (r recordReader) fetchActionSet(name string) (*pb.ActionSet, error) {
 	if set, isCached := r.actionSetsByName[name]; isCached {
 		return set, nil
 	}
-	response, err := r.groups.ListActionSets(r.request.Context(), &pb.ListActionSetsRequest{Name: name})
+	response, err := r.groups.ListActionSets(r.request.Context(), &pb.ListActionSetsRequest{Name: name, IncludeDeleted: true})
 	if err != nil {
 		return nil, err
 	}
@@ -49,17 +50,17 @@ func (r recordReader) listSetActions(name string) []string {
 // ListDeletedSets returns those of names that are known to be deleted.
 func (p *page) ListDeletedSets(names []string) []string {
 	return slices.DeleteFunc(slices.Clone(names), func(name string) bool {
-		set, err := p.records.fetchActionSet(name)
-		return set != nil || err != nil
+		set, _ := p.records.fetchActionSet(name)
+		return !set.GetDeleted()
 	})
 }
 
-// allowsNothing reports whether record is a grant that has lost all its actions, or has only action sets that are empty or deleted.
+// allowsNothing reports whether record is a grant that has lost all its actions, or has only action sets known to be empty or deleted.
 func (p *page) allowsNothing(record timedRecord) bool {
 	g, isGrant := record.(*pb.Grant)
 	return isGrant && len(g.GetActions()) == len(g.GetLostActions()) && !slices.ContainsFunc(g.GetActionSets(), func(name string) bool {
-		set, err := p.records.fetchActionSet(name)
-		return len(set.GetActions()) > 0 || err != nil
+		set, _ := p.records.fetchActionSet(name)
+		return set == nil || len(set.GetActions()) > 0
 	})
 }
 
