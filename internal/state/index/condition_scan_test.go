@@ -84,7 +84,9 @@ func (f *fixture) decideByEachGrant(ids []model.ID, query model.Query, at model.
 
 func TestCachedScansOfConditionalGrantsEqualUncachedOnes(t *testing.T) {
 	conditions := []string{"x", "y", "staff", "x", "y", "staff", ""}
-	contexts := []string{`{"z": 1}`, `{"x": false}`, `{"x": false, "y": false}`, `{"x": true, "y": false}`, `{"y": true}`, `{"x": true, "y": true}`}
+	contexts := []string{
+		`{"z": 1}`, `{"x": false}`, `{"x": false, "y": false}`, `{"x": true, "y": false}`, `{"y": true}`, `{"x": true, "y": true}`,
+	}
 	reasonCounts := map[pb.Reason]int{}
 	for seed := range uint64(6) {
 		f, random := newFixture(), rand.New(rand.NewPCG(seed, 7))
