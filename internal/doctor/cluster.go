@@ -142,7 +142,7 @@ func (s *diagnosisState) examineRecovery() {
 			s.AddFinding(s.faultSeverity, "recovering", node, "The node waits for "+status.GetWaitingFor()+".", status.GetOperatorAction())
 		default:
 			s.AddFinding(s.faultSeverity, "not_ready", node, "The node refuses checks: "+status.GetError().GetMessage()+".",
-				"Run this command again. If the node is still not ready, check its CPU load and the latency of its disk and network.")
+				"Look again in a few seconds. If the node is still not ready, check its CPU load and the latency of its disk and network.")
 		}
 	}
 }

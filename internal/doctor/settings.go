@@ -74,7 +74,7 @@ func (s *diagnosisState) examineStagedNodes() {
 			if name := peer.GetNode().GetName(); peer.GetStaged() && status.GetLeader() != "" && !s.hasFinding(name) {
 				s.AddFinding(Warning, "replacement_staged", name,
 					"The node was replaced without a quorum, and its new keys are not committed yet.",
-					"Run this command again. If the finding stays, repeat `grantd node replace`.")
+					"Look again in a few seconds. If the finding stays, repeat `grantd node replace`.")
 			}
 		}
 	}

@@ -56,9 +56,17 @@ func startConsoleSession(t *testing.T, cluster *devcluster.Cluster, isPhone bool
 func (s *consoleSession) signInToDevConsole() {
 	keyURL, err := s.cluster.GetConsoleURL("a1")
 	harness.RequireNoError(s.t, err)
-	_, err = chromedp.Call(s.ctx, network.DeleteCookies, network.DeleteCookiesParams{Name: "grantd-dev-identity-0", URL: keyURL})
-	harness.RequireNoError(s.t, err)
+	s.deleteCookie("grantd-dev-identity-0")
 	s.openURL(keyURL)
+	s.submitDevSignIn()
+}
+
+func (s *consoleSession) deleteCookie(name string) {
+	_, err := chromedp.Call(s.ctx, network.DeleteCookies, network.DeleteCookiesParams{Name: name, URL: s.getDevURL(0, "")})
+	harness.RequireNoError(s.t, err)
+}
+
+func (s *consoleSession) submitDevSignIn() {
 	s.runSteps(chromedp.Click(chromedp.CSS("summary")))
 	evaluateScript[string](s.browser, fmt.Sprintf(`document.querySelector("input[name=subject]").value = %q`, s.subject))
 	s.clickAndLoad("details button")

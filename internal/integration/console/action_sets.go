@@ -184,7 +184,11 @@ func (b formBuilder) addActionSetUsage(view *form, name string) error {
 			counts = append(counts, list[*pb.Grant]{matching, grants.NextPageToken}.FormatCount(origin))
 		}
 	}
-	view.Facts = append(view.Facts, fact{"Affects", joinList(counts) + " and " + entitlements.FormatCount("entitlement")})
+	affected := joinList(counts) + " and " + entitlements.FormatCount("entitlement")
+	if !b.GetAuthority().IsAuditor {
+		affected += " that you may read"
+	}
+	view.Facts = append(view.Facts, fact{"Affects", affected})
 	grantsNote := note{LinkLabel: "List the grants", LinkURL: formatURL("grants", "action_set", name)}
 	if len(grants.Items) > 0 {
 		grantsNote.Text = "It is granted to " + formatExamples(grants.Items, func(g *pb.Grant) string {
@@ -201,7 +205,8 @@ func (b formBuilder) addActionSetUsage(view *form, name string) error {
 		view.Notes = append(view.Notes,
 			note{Text: "It can be requested through " + formatExamples(entitlements.Items, (*pb.Entitlement).GetName) + "."})
 	}
-	return nil
+	defer b.addPartialNote(view)
+	return b.addActionSetRules(view, name)
 }
 
 func getOrigin(g *pb.Grant) string {

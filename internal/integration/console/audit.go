@@ -37,6 +37,9 @@ type auditSearch struct {
 func (p *page) parseAuditSearch() (*auditSearch, error) {
 	startTime, startError := p.parseTimeField("start_time")
 	endTime, endError := p.parseTimeField("end_time")
+	if startTime != nil && endTime != nil && !endTime.AsTime().After(startTime.AsTime()) {
+		endError = apierror.NewInvalid("end_time", "is %s, expected a time after the start %s", formatTime(endTime), formatTime(startTime))
+	}
 	hasSubject := p.GetField("subject") != "" || !p.GetAuthority().IsAuditor
 	if authority := p.GetAuthority(); authority.HasAuditorRole() && !authority.IsAuditor {
 		hasSubject = p.GetField("subject") == p.Caller.GetSubject() // Its scopes do not cover what others inherit.
@@ -114,6 +117,12 @@ func downloadAudit(p *page) error {
 		}
 	}
 	omissions := slices.Concat(p.Omissions, audit.DescribeOmissions(matches.Items, search.gaps))
+	if query := search.query; query.GetSubject() != "" && !query.GetIncludeInherited() && p.GetField("direct") == "" {
+		omissions = append(omissions, "changes that reach the subject through a group are omitted")
+	}
+	if query := search.query; (query.GetSubject() != "" || query.GetIncludeInherited()) && p.records.mayHaveEveryoneEvents(query) {
+		omissions = append(omissions, "changes of grants to everyone are omitted; an auditor finds them under the group *")
+	}
 	if matches.NextPageToken != "" {
 		omissions = append(omissions, fmt.Sprintf("the search stopped after %d events; narrow its time range", len(matches.Items)))
 	}

@@ -63,6 +63,9 @@ func (a *authority) CanAudit(resource string) bool {
 // HasAuditorRole reports whether the caller is an auditor, with or without scopes.
 func (a *authority) HasAuditorRole() bool { return a.IsAuditor || len(a.auditorScopes) > 0 }
 
+// CanListDenyRules reports whether the caller may read the deny rules of some resources.
+func (a *authority) CanListDenyRules() bool { return a.HasAuditorRole() || a.IsIssuer }
+
 // CanCreateNames reports whether the caller may create some groups and action sets.
 func (a *authority) CanCreateNames() bool {
 	return a.IsAdmin || slices.ContainsFunc(a.issuerScopes, func(scope *pb.RoleScope) bool { return scope.GetNamePrefix() != "" })

@@ -29,6 +29,8 @@ type bar struct {
 type nodeRow struct {
 	*pb.NodeStatus
 	IsLeader, IsStandby bool
+	// HasLease comes from the node's own status if there is one, because a voter honors a lease for longer than it lasts.
+	HasLease bool
 	// Zone is empty if the node has none or gave no status.
 	Zone string
 	// Health is "healthy", "unknown" or a doctor.Severity, and a class in the style sheet.
@@ -46,6 +48,27 @@ type clusterView struct {
 	AxisHalfWidth  time.Duration
 	Nodes          []nodeRow
 	ReachableCount int
+	// unknownVoters gave no status although some node hears from them. The tolerance counts no quorum of theirs, so it is a lower bound.
+	unknownVoters []string
+}
+
+// DescribeTolerance says where the tolerance is only a lower bound.
+func (v clusterView) DescribeTolerance() string {
+	switch count := v.ToleratedFailureCount; {
+	case len(v.unknownVoters) == 0:
+		return v.NodeDiagnosis.DescribeTolerance()
+	case count == nil || *count == 0:
+		return "How many more failures the cluster tolerates is unknown, because this node has no status of " + joinList(v.unknownVoters) + "."
+	default:
+		return "The cluster tolerates at least " + formatCount(*count, "more failure") + "."
+	}
+}
+
+// isHeardByAnyNode reports whether status, or one of its peer_statuses, has node as reachable.
+func isHeardByAnyNode(status *pb.GetStatusResponse, node string) bool {
+	return slices.ContainsFunc(status.GetNodes(), func(peer *pb.NodeStatus) bool {
+		return peer.GetNode().GetName() == node && peer.GetReachable()
+	}) || slices.ContainsFunc(status.GetPeerStatuses(), func(other *pb.GetStatusResponse) bool { return isHeardByAnyNode(other, node) })
 }
 
 func showCluster(p *page) error {
@@ -129,10 +152,14 @@ func newClusterView(status *pb.GetStatusResponse) clusterView {
 		own := findStatus(status, name)
 		view.Nodes = append(view.Nodes, nodeRow{
 			IsStandby:  view.Membership != nil && slices.Contains(view.Membership.StandbyVoters, name),
+			HasLease:   own.GetLeaseRemaining().AsDuration() > 0 || own == nil && node.GetHoldsLease() && node.GetReachable(),
 			Zone:       own.GetProof().GetZone(),
 			NodeStatus: node, IsLeader: name == status.GetLeader(), Health: getHealth(view.Diagnosis, own, name),
 			Clock: clockAxis.newBar(node.GetInterval(), status.GetInterval()), Lag: highestIndex - getAppliedIndex(node),
 		})
+		if own == nil && node.GetNode().GetVoter() && isHeardByAnyNode(status, name) {
+			view.unknownVoters = append(view.unknownVoters, name)
+		}
 		if node.GetReachable() && !node.GetRepliesMissing() {
 			view.ReachableCount++
 		}

@@ -2,7 +2,6 @@ package console
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 
 	pb "polaris.example/grantd/api/grantdv1"
@@ -115,13 +114,18 @@ func (s *cascadeSearch) formatCount(count int, noun string) string {
 	return formatCount(count, noun)
 }
 
-// addEndingCounts counts all that ends with the accessRecords of either a subject or a group.
-func (b formBuilder) addEndingCounts(view *form, subject, group string) error {
-	current, err := b.records.fetchAccessRecords(subject, group)
-	if err != nil {
-		return err
+// addEndingCounts counts all that ends with the accessRecords of either subjects, or group and the one subject "".
+func (b formBuilder) addEndingCounts(view *form, subjects []string, group string) error {
+	var current accessRecords
+	for _, subject := range subjects {
+		records, err := b.records.fetchAccessRecords(subject, group)
+		if err != nil {
+			return err
+		}
+		current.Grants.appendList(records.Grants)
+		current.Memberships.appendList(records.Memberships)
 	}
-	search := &cascadeSearch{page: b.page, isEnding: map[string]bool{}}
+	search := &cascadeSearch{page: b.page, isEnding: map[string]bool{}, isIncomplete: group != "" && !b.GetAuthority().IsAuditor}
 	var counts []string
 	if group != "" {
 		search.addMemberships(search.listParentMemberships(group))
@@ -141,24 +145,15 @@ func (b formBuilder) addEndingCounts(view *form, subject, group string) error {
 }
 
 // addSubjectConsequences says what ends with the grants of the subject in the URL, and what does not.
-// roleEffect is a sentence about its roles.
-func (b formBuilder) addSubjectConsequences(view *form, roleEffect string) error {
-	subject := b.GetField("subject")
+// subjects has that subject, and then the others whose access ends with it. roleEffect is a sentence about their roles.
+func (b formBuilder) addSubjectConsequences(view *form, subjects []string, roleEffect string) error {
+	subject := subjects[0]
 	view.Notes = []note{
 		{"The root grants that it issued and the access that it approved remain.", "List them", formatURL("grants", "issuer", subject)},
 		{"The members that it added to groups remain.", "List them", formatURL("subject", "subject", subject) + "#issued"},
 		{Text: "Its roles and its administration of groups remain. " + roleEffect},
 	}
-	countError := cmp.Or(b.addEndingCounts(view, subject, ""), b.addAssignmentNote(view))
-	groups, err := b.records.listAdministeredGroups(subject)
-	if len(groups.Items) > 0 {
-		names := formatExamples(groups.Items, func(g *pb.Group) string { return escapeInvisible(g.GetName()) })
-		view.Notes = append(view.Notes, note{Text: fmt.Sprintf("It administers %s: %s.", groups.FormatCount("group"), names)})
-	}
-	if isDenied(err) {
-		return countError
-	}
-	return cmp.Or(countError, err)
+	return cmp.Or(b.addEndingCounts(view, subjects, ""), b.addPersonRights(view, subjects))
 }
 
 // addDependentEntitlements says what the deletion of group does to the entitlements that name it.

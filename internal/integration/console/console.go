@@ -227,6 +227,8 @@ func (c *console) showSignIn(writer http.ResponseWriter, request *http.Request, 
 	if !strings.HasPrefix(request.URL.Path, Path+"sign-") {
 		view.Next = sanitizeNext(p.GetRetryURL())
 		view.HasUnsentForm = request.Method == http.MethodPost && view.Next != Path
+	} else if request.URL.Path == Path+"sign-in" {
+		view.Next = sanitizeNext(request.FormValue(nextField))
 	}
 	if !errors.Is(cause, errSignedOut) {
 		view.Cause = timePattern.ReplaceAllStringFunc(apierror.From(cause).Message, rewordTerm)

@@ -7,11 +7,13 @@ import (
 	pb "polaris.example/grantd/api/grantdv1"
 )
 
+func (r recordReader) fetchDenyRules(pageToken string, pageSize uint32) ([]*pb.DenyRule, string, error) {
+	response, err := r.policy.ListDenyRules(r.request.Context(), &pb.ListDenyRulesRequest{PageToken: pageToken, PageSize: pageSize})
+	return response.GetDenyRules(), response.GetNextPageToken(), err
+}
+
 func showDenyRules(p *page) error {
-	rules, err := fetchTable(p, func(pageToken string, pageSize uint32) ([]*pb.DenyRule, string, error) {
-		response, err := p.policy.ListDenyRules(p.request.Context(), &pb.ListDenyRulesRequest{PageToken: pageToken, PageSize: pageSize})
-		return response.GetDenyRules(), response.GetNextPageToken(), err
-	})
+	rules, err := fetchTable(p, p.records.fetchDenyRules)
 	return p.renderResult("deny_rules", rules, err)
 }
 

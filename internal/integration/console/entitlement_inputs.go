@@ -94,7 +94,7 @@ func parseEntitlement(values url.Values) (*pb.Entitlement, error) {
 	requesters, requestersError := parsePrincipals(values, "requesters")
 	approvers, approversError := parsePrincipals(values, "approvers")
 	definition := &pb.Entitlement{
-		Name: values.Get("name"), Description: values.Get("description"), Resource: values.Get("resource"),
+		Name: values.Get("name"), Description: normalizeLineBreaks(values.Get("description")), Resource: values.Get("resource"),
 		Actions: splitList(values.Get("actions")), ActionSets: splitList(values.Get("action_sets")),
 		Requesters: requesters, Approvers: approvers,
 		MaxTtl: maxTTL, ApprovalTimeout: approvalTimeout, RequiredApprovals: uint32(approvalCount), BreakGlass: values.Get("break_glass") != "",

@@ -187,7 +187,8 @@ var entitlementUpdateForm = formHandler{
 		return &form{
 			Title: "Edit " + cmp.Or(current.GetName(), "an entitlement"), SubmitLabel: "Save", HasVersion: true, Notes: notes,
 			Description: "Running access stays, except that of the requesters that you remove. " +
-				"Pending requests end if you remove anything, lower the duration or require more approvals.",
+				"Pending requests end if you remove anything, lower the duration or the approval timeout, require more approvals, " +
+				"add or change the ticket pattern, or add or lower the maximum age of the sign-in.",
 			Inputs: append(inputs, newBaseInput(inputs), newHiddenInput("entitlement", ""), newHiddenInput("name", current.GetName()),
 				newHiddenInput("entitlement_id", current.GetEntitlementId()), newHiddenInput("revision", fmt.Sprint(current.GetRevision()))),
 		}, err

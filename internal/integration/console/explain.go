@@ -24,10 +24,17 @@ const (
 // explanationView adds to a refusal the causes that no retained grant shows. Each is read with the caller's own authority.
 type explanationView struct {
 	*pb.ExplainResponse
-	IsSuspended bool
+	// Cause is the reason without the grants to everyone whose conditions do not hold, and DecidingCandidate is its grant or nil.
+	Cause             pb.Reason
+	DecidingCandidate *pb.ExplainedGrant
+	// EveryoneCause is set if the check's own reason comes from such a grant to everyone.
+	EveryoneCause pb.Reason
+	IsSuspended   bool
 	// HasNoAccessRecords means that the subject has no grant and no membership.
 	HasNoAccessRecords bool
 	AllowedActions     []string
+	// IsContextMissing means that another context may allow more than AllowedActions.
+	IsContextMissing bool
 	// Suggestions differ from the query by a probable typo. They are links, and never replace it.
 	Suggestions []model.Query
 	// TypoSearchLimits has a count such as "10000 subjects" for each search for suggestions that stopped early.
@@ -56,15 +63,48 @@ func showExplanation(p *page) error {
 	if err != nil {
 		return p.renderResult("explain", nil, err)
 	}
-	view := &explanationView{ExplainResponse: response}
+	query.Context = checkContext
+	view := newExplanationView(response, p.GetAuthority().CanAudit(query.Resource))
 	if !response.GetDecision().GetAllowed() {
 		suspended, err := p.records.listSuspendedSubjects()
 		view.IsSuspended, view.IsIncomplete = slices.Contains(suspended, query.Subject), err != nil
 	}
-	if response.GetDecision().GetReason() == pb.Reason_NO_GRANT && cmp.Or(p.addSuggestions(view, query), p.addPastGrants(view, query)) != nil {
+	if view.Cause == pb.Reason_NO_GRANT && cmp.Or(p.addSuggestions(view, query), p.addPastGrants(view, query)) != nil {
 		view.IsIncomplete = true
 	}
 	return p.renderResult("explain", view, nil)
+}
+
+// newExplanationView selects the cause that concerns the subject. Only an auditor sees what a group got after the subject had left it.
+func newExplanationView(response *pb.ExplainResponse, canAudit bool) *explanationView {
+	view := &explanationView{ExplainResponse: response, Cause: response.GetDecision().GetReason()}
+	isDecidingHidden := !canAudit && len(response.Candidates) > 0 && isAfterMembership(response.Candidates[0])
+	if !canAudit {
+		response.Candidates = slices.DeleteFunc(response.Candidates, isAfterMembership)
+	}
+	isFailedEveryoneGrant := func(c *pb.ExplainedGrant) bool {
+		return isEveryoneGrant(c.Chain[0]) && (c.Reason == pb.Reason_CONDITION_FAILED || c.Reason == pb.Reason_CONTEXT_MISSING)
+	}
+	if len(response.Candidates) > 0 && response.Candidates[0].Reason == view.Cause && isFailedEveryoneGrant(response.Candidates[0]) {
+		view.EveryoneCause = view.Cause
+	}
+	view.DecidingCandidate = cmp.Or(slices.DeleteFunc(slices.Clone(response.Candidates), isFailedEveryoneGrant)...)
+	if view.EveryoneCause != pb.Reason_REASON_UNSPECIFIED || isDecidingHidden {
+		view.Cause = cmp.Or(view.DecidingCandidate.GetReason(), pb.Reason_NO_GRANT)
+	}
+	return view
+}
+
+// isAfterMembership reports whether the grant of c began only after the subject's membership had ended.
+func isAfterMembership(c *pb.ExplainedGrant) bool {
+	ending, g := c.GetEnding(), c.Chain[0]
+	if ending.GetMembershipId() == "" || g.GetGroup() == "" {
+		return false
+	}
+	if ending.GetCause() == pb.Ending_EXPIRY {
+		return g.GetNotBefore().AsTime().After(ending.GetEndedAt().AsTime())
+	}
+	return ending.GetIndex() != 0 && g.GetCreatedIndex() > ending.GetIndex()
 }
 
 func isProbableTypo(typed, known string) bool {
@@ -95,8 +135,9 @@ func (p *page) addSuggestions(view *explanationView, query model.Query) error {
 			view.Suggestions = append(view.Suggestions, suggestion)
 		}
 	}
-	actions, actionsError := p.permissions.ListActions(ctx, &pb.ListActionsRequest{Subject: subject, Resource: resource})
-	view.AllowedActions = actions.GetActions()
+	actions, actionsError := p.permissions.ListActions(ctx,
+		&pb.ListActionsRequest{Subject: subject, Resource: resource, Context: query.Context.ToProto()})
+	view.AllowedActions, view.IsContextMissing = actions.GetActions(), actions.GetContextMissing()
 	for _, known := range view.AllowedActions {
 		addSuggestion(action, known, model.Query{Subject: subject, Action: known, Resource: resource})
 	}
@@ -117,7 +158,9 @@ func (p *page) addSuggestions(view *explanationView, query model.Query) error {
 	}
 	subjects, err := listAccesses("subject", "", resource)
 	for _, access := range subjects {
-		addSuggestion(subject, access.GetSubject(), model.Query{Subject: access.GetSubject(), Action: action, Resource: resource})
+		if access.GetSubject() != model.EveryoneGroup {
+			addSuggestion(subject, access.GetSubject(), model.Query{Subject: access.GetSubject(), Action: action, Resource: resource})
+		}
 	}
 	return err
 }

@@ -38,6 +38,7 @@ var nounsByIDKind = map[string]string{"e": "entitlement", "g": "grant", "m": "me
 
 // rewordMessage replaces the API's terms in message with those of the pages.
 func rewordMessage(message string) string {
+	message = strings.Replace(message, `, such as with "grantd login --reauthenticate"`, "", 1)
 	return apiTermPattern.ReplaceAllStringFunc(message, rewordTerm)
 }
 

@@ -43,6 +43,14 @@ func (i input) GetRowCount() int {
 	return min(strings.Count(i.Value, "\n")+2, maxRowCount)
 }
 
+// GetTextareaContent returns Value for a textarea, from which a browser drops one leading line break.
+func (i input) GetTextareaContent() string {
+	if strings.IndexAny(i.Value, "\r\n") == 0 {
+		return "\n" + i.Value
+	}
+	return i.Value
+}
+
 // fact is a labeled value that a form shows above its inputs.
 type fact struct{ Label, Value string }
 
@@ -63,9 +71,12 @@ type form struct {
 	// HasVersion marks a form that submits the version of what it shows. After Back, the browser must
 	// not restore typed values, which would then be submitted for a newer version.
 	HasVersion bool
+	// IsBlocked marks a form whose write would be refused. It has no inputs and no button, and its notes say what to do.
+	IsBlocked bool
 
 	// The other fields are set by renderForm.
 	OperationID, NextURL       string
+	ReauthenticationURL        string
 	IsRemoval, HasInvalidInput bool
 }
 
@@ -157,6 +168,7 @@ func (h formHandler) renderForm(p *page, formID string, submissionError error) e
 	p.Failure = apierror.From(err)
 	view.OperationID = formID
 	view.NextURL = sanitizeNext(p.GetField(nextField))
+	view.ReauthenticationURL = formatReauthenticationURL(p.GetRetryURL(), formID)
 	view.IsRemoval = h.isRemoval
 	focusIndex := slices.IndexFunc(view.Inputs, func(i input) bool { return i.HasFocus })
 	if err != nil {
@@ -169,12 +181,23 @@ func (h formHandler) renderForm(p *page, formID string, submissionError error) e
 		if p.request.Form.Has(i.Name) || i.Kind == checkboxInput && p.request.Form.Has(reasonInput.Name) {
 			i.Value = p.GetField(i.Name)
 		}
+		if i.Kind == textInput && strings.ContainsAny(i.Value, "\r\n") {
+			i.Kind = linesInput // A browser removes the line breaks from the value of an input.
+		}
 		i.HasFocus = index == focusIndex
 	}
 	if p.doubtsHash != "" {
 		view.Inputs = append(view.Inputs, newHiddenInput(confirmedDoubtsField, p.doubtsHash))
 	}
 	return p.renderResult("form", view, err)
+}
+
+// formatReauthenticationURL returns a sign-in that leads back to formURL with formID, because a refused ID would be refused again.
+func formatReauthenticationURL(formURL, formID string) string {
+	path, rawQuery, _ := strings.Cut(formURL, "?")
+	query, _ := url.ParseQuery(rawQuery) // ParseForm has accepted it.
+	query.Set(operationIDField, formID)
+	return formatURL("sign-in", "reauthenticate", "1", nextField, path+"?"+query.Encode())
 }
 
 // describeFormFailure rewords the refusals of an operation ID, which a person at a browser never sees.

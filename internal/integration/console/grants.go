@@ -150,6 +150,9 @@ var revocationForm = formHandler{
 			return view, err
 		}
 		grantCount := len(nodes)
+		if isEveryoneGrant(nodes[0].Grant) {
+			view.Description = "It is a grant to everyone, so every subject loses this access. This cannot be undone."
+		}
 		if requestID := nodes[0].Grant.GetRequestId(); requestID != "" {
 			view.Description = "All grants of its request end together. This cannot be undone."
 			request, _ := p.records.getRequest(requestID) // An issuer may see the grant but not its request.

@@ -143,10 +143,11 @@ var groupDeletionForm = formHandler{
 	describeForm: func(p *page) (*form, error) {
 		view := p.forms.newConfirmation("Delete this group?", "Its grants and memberships end, and so does all that its members have "+
 			"delegated or requested through it, pending requests too. Only a configuration file can use its name again.", "Delete", "group")
-		if err := p.forms.addEndingCounts(view, "", p.GetField("group")); err != nil {
+		group := p.GetField("group")
+		if err := p.forms.addEndingCounts(view, []string{""}, group); err != nil {
 			return view, err
 		}
-		return view, p.forms.addDependentEntitlements(view, p.GetField("group"))
+		return view, cmp.Or(p.forms.addDependentEntitlements(view, group), p.forms.addGroupPolicies(view, group, true))
 	},
 	runWrite: func(p *page, operationID string) (*pb.WriteResult, error) {
 		return p.groups.DeleteGroup(p.request.Context(),
@@ -232,9 +233,10 @@ func describeMemberOutcome(p *page, result *pb.WriteResult) (notice, error) {
 var memberRemovalForm = formHandler{
 	isRemoval: true, summary: "Member removed.",
 	describeForm: func(p *page) (*form, error) {
-		return p.forms.newConfirmation("Remove this member?",
+		view := p.forms.newConfirmation("Remove this member?",
 			"All of its memberships in the group end, scheduled ones included. What it has requested or delegated through the group ends too.",
-			"Remove", "group", "subject", "member_group"), nil
+			"Remove", "group", "subject", "member_group")
+		return view, p.forms.addGroupPolicies(view, p.GetField("group"), false)
 	},
 	runWrite: func(p *page, operationID string) (*pb.WriteResult, error) {
 		return p.groups.RemoveMember(p.request.Context(), &pb.RemoveMemberRequest{

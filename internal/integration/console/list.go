@@ -1,6 +1,7 @@
 package console
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -29,6 +30,11 @@ type list[T any] struct {
 	Items []T
 	// NextPageToken is empty if Items is the whole list.
 	NextPageToken string
+}
+
+// appendList adds the items of other. The result is truncated if either list is.
+func (l *list[T]) appendList(other list[T]) {
+	l.Items, l.NextPageToken = append(l.Items, other.Items...), cmp.Or(l.NextPageToken, other.NextPageToken)
 }
 
 type pageFetcher[T any] func(pageToken string, pageSize uint32) (items []T, nextPageToken string, err error)

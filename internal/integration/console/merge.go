@@ -13,7 +13,7 @@ const baseField = "base"
 
 // hashValue ignores the kind of line break, which a browser changes.
 func hashValue(value string) string {
-	return strconv.FormatUint(xxhash.Sum64String(strings.ReplaceAll(value, "\r\n", "\n")), 36)
+	return strconv.FormatUint(xxhash.Sum64String(normalizeLineBreaks(value)), 36)
 }
 
 // newBaseInput takes inputs with their stored values.

@@ -57,6 +57,8 @@ type page struct {
 	records      recordReader
 	forms        formBuilder
 	subjectViews subjectViewBuilder
+	policies     policyReader
+	restrictions *restrictionFinder
 
 	permissions pb.PermissionServiceClient
 	groups      pb.GroupServiceClient
@@ -70,6 +72,7 @@ type page struct {
 func newPage(writer http.ResponseWriter, request *http.Request) *page {
 	p := &page{writer: writer, request: request}
 	p.records, p.forms, p.subjectViews = recordReader{p}, formBuilder{p}, subjectViewBuilder{p}
+	p.policies, p.restrictions = newPolicyReader(p.records), &restrictionFinder{page: p, restrictionsByGrantID: map[string]restriction{}}
 	return p
 }
 
@@ -106,7 +109,12 @@ func (p *page) renderTemplate(statusCode int, name string, view any) {
 func (p *page) GetField(name string) string { return p.request.FormValue(name) }
 
 // getTrimmedField is GetField for a value that is not a name.
-func (p *page) getTrimmedField(name string) string { return strings.TrimSpace(p.GetField(name)) }
+func (p *page) getTrimmedField(name string) string {
+	return strings.TrimSpace(normalizeLineBreaks(p.GetField(name)))
+}
+
+// normalizeLineBreaks undoes the conversion to CRLF with which a browser submits a textarea.
+func normalizeLineBreaks(text string) string { return strings.ReplaceAll(text, "\r\n", "\n") }
 
 // formatURL returns the URL of a page. parameters alternates between names and values, and empty values are omitted.
 func formatURL(relativePath string, parameters ...string) string {

@@ -26,6 +26,11 @@ func (p *page) fetchPerson(subject string) (*pb.Person, error) {
 	return cmp.Or(response.GetPeople()...), err
 }
 
+func listOtherSubjects(person *pb.Person, subject string) []string {
+	subjects := slices.Concat(person.GetDirectorySubjects(), person.GetLinkedSubjects())
+	return slices.DeleteFunc(subjects, func(other string) bool { return other == subject })
+}
+
 // personView is the part of a subject's page that concerns its person.
 type personView struct {
 	OtherSubjects []string
@@ -40,11 +45,7 @@ func (p *page) FetchPersonView(subject string) personView {
 		return personView{}
 	}
 	person, err := p.fetchPerson(subject)
-	subjects := slices.Concat(person.GetDirectorySubjects(), person.GetLinkedSubjects())
-	view := personView{
-		OtherSubjects: slices.DeleteFunc(subjects, func(other string) bool { return other == subject }),
-		Failure:       apierror.From(err),
-	}
+	view := personView{OtherSubjects: listOtherSubjects(person, subject), Failure: apierror.From(err)}
 	if all := person.GetDormantRights(); len(all) > 0 {
 		view.LatestActivation = all[len(all)-1]
 	}

@@ -22,8 +22,14 @@ func (p *page) describeRelease(request *pb.AccessRequest) notice {
 		grantee := "another grant"
 		if path := remaining.GetPath(); len(path) > 0 {
 			grantee = "a grant of the group " + escapeInvisible(path[len(path)-1].GetGroup())
+		} else if isEveryone, _ := p.records.isEveryoneAccess(remaining); isEveryone {
+			grantee = everyoneOrigin
 		}
-		return notice{fmt.Sprintf("Request released, but %s still allows access to %s.", grantee, escapeInvisible(remaining.GetResource())), true}
+		text := fmt.Sprintf("Request released, but %s still allows access to %s", grantee, escapeInvisible(remaining.GetResource()))
+		if conditions := remaining.GetConditions(); len(conditions) > 0 {
+			text += ", only if " + joinList(conditions)
+		}
+		return notice{text + ".", true}
 	case isComplete:
 		return notice{Text: "Access released. No replica allows it any more."}
 	default:
@@ -42,7 +48,8 @@ func (r recordReader) findRemainingAccess(request *pb.AccessRequest) (remaining 
 			actions, isComplete = []string{unnamedAction}, false
 		}
 		for _, action := range actions {
-			lookups = append(lookups, &pb.ListResourcesRequest{Subject: request.GetRequester(), Action: action, Within: part.GetResource()})
+			lookups = append(lookups,
+				&pb.ListResourcesRequest{Subject: request.GetRequester(), Action: action, Within: part.GetResource(), AllGrants: true})
 		}
 	}
 	for _, lookup := range lookups[:min(len(lookups), maxReleaseLookupCount)] {
@@ -50,8 +57,14 @@ func (r recordReader) findRemainingAccess(request *pb.AccessRequest) (remaining 
 		if err != nil {
 			return nil, false
 		}
-		if accesses := response.GetResources(); len(accesses) > 0 {
-			return accesses[0], true
+		isOverridden := func(exclusion *pb.Exclusion) bool {
+			return model.NewPattern(exclusion.GetResource()).Covers(model.NewPattern(lookup.Within)) &&
+				model.CoversActions(exclusion.GetActions(), []string{lookup.Action})
+		}
+		for _, access := range response.GetResources() {
+			if !slices.ContainsFunc(access.GetExclusions(), isOverridden) {
+				return access, true
+			}
 		}
 		isComplete = isComplete && response.GetNextPageToken() == ""
 	}

@@ -2,8 +2,12 @@ package console
 
 import (
 	"cmp"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
 )
 
@@ -53,7 +57,9 @@ func (b formBuilder) describeFollowUp(isExtension bool) (*form, error) {
 	view.Title, view.Request = view.SubmitLabel+" "+cmp.Or(earlier.GetEntitlementName(), "a request"), cmp.Or(target, earlier)
 	view.Inputs = append(b.listRequestInputs(view.Entitlement, earlier.GetTtl(), earlier.GetJustification()),
 		newHiddenInput(extendedRequestField, target.GetRequestId()))
-	if !isExtension && target == nil {
+	if isExtension || target != nil {
+		b.blockLostExtension(view)
+	} else {
 		b.addNarrowing(view, earlier)
 	}
 	if denial := earlier.GetClosure(); earlier.GetState() == pb.AccessRequest_DENIED {
@@ -67,20 +73,78 @@ func (b formBuilder) describeFollowUp(isExtension bool) (*form, error) {
 
 // addNarrowing lets a repetition ask for less than earlier did: with inputs, or for a bundle with a link for each part.
 func (b formBuilder) addNarrowing(view *form, earlier *pb.AccessRequest) {
-	if b.request.Form.Has("resource") || earlier != nil && len(earlier.GetAdditionalResources()) == 0 && areTypable(earlier.GetActions()) {
-		view.Inputs = append(listScopeInputs(earlier.GetResource(), earlier.GetActions()), view.Inputs...)
+	remaining, lost := b.splitOfferedParts(earlier, view.Entitlement)
+	isBundle := len(earlier.GetAdditionalResources()) > 0
+	if len(lost) > 0 {
+		view.Notes = append(view.Notes, note{Text: "The entitlement no longer offers " + joinList(lost) + "."})
+	}
+	if first := cmp.Or(
+		remaining...); b.request.Form.Has("resource") ||
+		earlier != nil && first != nil && !isBundle && areTypable(first.Actions) {
+		view.Inputs = append(listScopeInputs(first.GetResource(), first.GetActions()), view.Inputs...)
 		return
 	}
-	if len(earlier.GetAdditionalResources()) == 0 {
+	if len(lost) > 0 {
+		blockFollowUp(view, "This request cannot be repeated as it was.")
+	}
+	if !isBundle {
 		return
 	}
-	for _, part := range listParts(earlier) {
+	for _, part := range remaining {
 		view.Notes = append(view.Notes, note{
 			LinkLabel: "Request only " + escapeInvisible(part.GetResource()),
 			LinkURL: formatURL("requests/"+earlier.GetRequestId()+"/repeat",
 				"resource", part.GetResource(), "actions", joinList(part.GetActions())),
 		})
 	}
+}
+
+// splitOfferedParts returns what entitlement still offers of request, and a text for each part of which it offers less.
+// If entitlement or its action sets cannot be read, all of request remains.
+func (b formBuilder) splitOfferedParts(
+	request *pb.AccessRequest, entitlement *pb.Entitlement,
+) (remaining []*pb.ResourceAccess, lost []string) {
+	expanded := proto.CloneOf(entitlement)
+	if request == nil || entitlement == nil || b.records.expandActionSets(expanded) != nil {
+		return listParts(request), nil
+	}
+	for _, part := range listParts(request) {
+		var actions []string
+		for _, offered := range listParts(expanded) {
+			common := intersectActions(part.GetActions(), offered.GetActions())
+			if model.NewPattern(offered.GetResource()).Covers(model.NewPattern(part.GetResource())) &&
+				(len(common) > len(actions) || slices.Equal(common, part.GetActions())) && !slices.Equal(actions, part.GetActions()) {
+				actions = common
+			}
+		}
+		if len(actions) > 0 {
+			remaining = append(remaining, &pb.ResourceAccess{Resource: part.GetResource(), Actions: actions})
+		}
+		missing := slices.DeleteFunc(slices.Clone(part.GetActions()), func(action string) bool { return slices.Contains(actions, action) })
+		if len(missing) > 0 {
+			lost = append(lost, formatExamples(missing, escapeInvisible)+" on "+escapeInvisible(part.GetResource()))
+		}
+	}
+	return remaining, lost
+}
+
+// blockLostExtension blocks view if its request has lost a part, because an extension covers all of a request.
+func (b formBuilder) blockLostExtension(view *form) {
+	_, lost := b.splitOfferedParts(view.Request, view.Entitlement)
+	if len(lost) == 0 && view.Entitlement != nil && len(view.Entitlement.ActionSets) > 0 {
+		// An action that has returned to its set stays lost. After a failed read, the write names it.
+		response, _ := b.permissions.GetGrant(b.request.Context(), &pb.GetGrantRequest{GrantId: view.Request.GetGrantId()})
+		lost = response.GetGrant().GetLostActions()
+	}
+	if len(lost) > 0 {
+		blockFollowUp(view, "This access cannot be extended, because its entitlement or action set has lost "+joinList(lost)+" since.")
+	}
+}
+
+func blockFollowUp(view *form, cause string) {
+	view.IsBlocked, view.Inputs, view.Description = true, nil, cause
+	view.Notes = append(view.Notes,
+		note{LinkLabel: "Request what the entitlement offers now", LinkURL: formatURL("request", "entitlement", view.Entitlement.GetName())})
 }
 
 // newFollowUpForm returns the form of a request that copies the one in the URL.

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -197,9 +198,9 @@ func describeRequestOutcome(p *page, result *pb.WriteResult) (notice, error) {
 	case state == pb.AccessRequest_ACTIVE && request.GetExtendedRequestId() != "" && result.GetIndex() <= p.Status.GetAppliedIndex():
 		return notice{"Nothing was changed. This form was already sent, and its extension is running.", true}, nil
 	case state == pb.AccessRequest_ACTIVE && request.GetExtendedRequestId() != "":
-		return describeGrantedRequest("Access extended.", request), nil
+		return p.restrictions.describeGrantedRequest("Access extended", "", request), nil
 	case state == pb.AccessRequest_ACTIVE:
-		return describeGrantedRequest("Access granted. It works at every site now.", request), nil
+		return p.restrictions.describeGrantedRequest("Access granted", " It works at every site now.", request), nil
 	case state == pb.AccessRequest_PENDING:
 		return notice{Text: "Request sent. The access appears here as soon as it is approved."}, nil
 	case state == pb.AccessRequest_EXTENDED && p.records.findRunningRequest(request) != nil:
@@ -209,10 +210,16 @@ func describeRequestOutcome(p *page, result *pb.WriteResult) (notice, error) {
 	}
 }
 
-// describeGrantedRequest adds to summary that a membership has shortened the active request, if one has.
-func describeGrantedRequest(summary string, request *pb.AccessRequest) notice {
+// describeGrantedRequest adds to summary either what restricts the active request or assurance, and whether a membership shortens it.
+func (f *restrictionFinder) describeGrantedRequest(summary, assurance string, request *pb.AccessRequest) notice {
+	causes := f.listRequestRestrictions(request)
+	if len(causes) > 0 {
+		summary += ", but " + strings.Join(causes, "; ") + "."
+	} else {
+		summary += "." + assurance
+	}
 	if request.GetExpiresAt().AsTime().Sub(request.GetCreatedAt().AsTime()) >= request.GetTtl().AsDuration() {
-		return notice{Text: summary}
+		return notice{summary, len(causes) > 0}
 	}
 	return notice{fmt.Sprintf("%s It ends early, at %s UTC, with your membership.", summary, formatTime(request.GetExpiresAt())), true}
 }

@@ -33,12 +33,20 @@ func showAccess(p *page) error {
 	if err != nil {
 		return err
 	}
+	everyoneGrants, err := p.policies.listEveryoneGrants()
+	if err != nil {
+		return err
+	}
+	if len(everyoneGrants.Items) > pageSize {
+		everyoneGrants = list[*pb.Grant]{everyoneGrants.Items[:pageSize], everyoneGrants.Items[pageSize].GetGrantId()}
+	}
 	for _, request := range requests.Items {
 		p.requestsByID[request.GetRequestId()] = request
 	}
 	slices.Reverse(requests.Items)
 	slices.SortStableFunc(grants.Items, func(a, b *pb.Grant) int { return a.GetExpiresAt().AsTime().Compare(b.GetExpiresAt().AsTime()) })
-	return p.renderResult("access", map[string]any{"Grants": grants, "Requests": requests, "Memberships": memberships}, nil)
+	return p.renderResult("access",
+		map[string]any{"Grants": grants, "EveryoneGrants": everyoneGrants, "Requests": requests, "Memberships": memberships}, nil)
 }
 
 func showApprovals(p *page) error {
@@ -60,6 +68,16 @@ func showRequest(p *page) error {
 		return err
 	}
 	return p.renderResult("access_request", request, nil)
+}
+
+// CanApprove returns false if the pending request is known not to wait for the caller, such as one of the same person.
+func (p *page) CanApprove(request *pb.AccessRequest) bool {
+	if p.Name == "approvals" {
+		return true
+	}
+	matches, err := fetchMatches(p.records.newRequestFetcher(&pb.ListRequestsRequest{Scope: pb.ListRequestsRequest_APPROVABLE}),
+		func(r *pb.AccessRequest) bool { return r.GetRequestId() == request.GetRequestId() })
+	return err != nil || len(matches.Items) > 0 || matches.NextPageToken != ""
 }
 
 func listRequestTexts(request *pb.AccessRequest) []string {

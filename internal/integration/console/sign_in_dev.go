@@ -1,12 +1,14 @@
 package console
 
 import (
+	"cmp"
 	"crypto/subtle"
 	"fmt"
 	"math"
 	"net/http"
 	"net/url"
 	"os"
+	"strconv"
 	"strings"
 	"time"
 
@@ -25,6 +27,8 @@ const minDevKeyLength = 26
 var (
 	devKeyCookie      = cookie{name: "grantd-dev-key", isPlainHTTP: true}
 	devIdentityCookie = cookie{name: "grantd-dev-identity", isPlainHTTP: true}
+	// devSignInTimeCookie stands for a token's claim "auth_time".
+	devSignInTimeCookie = cookie{name: "grantd-dev-sign-in-time", isPlainHTTP: true}
 )
 
 // persona is an identity that the dev sign-in offers.
@@ -60,6 +64,9 @@ func (s *devSignIn) matchesKey(key string) bool {
 }
 
 func (s *devSignIn) addRoutes(c *console) {
+	c.routes.HandleFunc("GET "+Path+"sign-in", func(writer http.ResponseWriter, request *http.Request) {
+		c.showSignIn(writer, request, errSignedOut)
+	})
 	for pattern, handler := range map[string]func(*console, http.ResponseWriter, *http.Request) error{
 		"GET " + config.DevConsoleKeyPath: s.storeKey, "POST " + Path + "sign-in": s.storeIdentity,
 	} {
@@ -93,7 +100,8 @@ func (s *devSignIn) storeIdentity(c *console, writer http.ResponseWriter, reques
 			return err
 		}
 	}
-	return devIdentityCookie.setValue(writer, request, identity.Encode())
+	return cmp.Or(devSignInTimeCookie.setValue(writer, request, strconv.FormatInt(time.Now().UnixNano(), 10)),
+		devIdentityCookie.setValue(writer, request, identity.Encode()))
 }
 
 func newDevCaller(identity url.Values) (*wire.Caller, *apierror.Error) {
@@ -113,6 +121,7 @@ func (s *devSignIn) identifyCaller(request *http.Request) (*wire.Caller, string,
 	if failure != nil || !s.matchesKey(devKeyCookie.getValue(request)) {
 		return nil, "", errSignedOut
 	}
+	caller.SignedInUnixNanos, _ = strconv.ParseInt(devSignInTimeCookie.getValue(request), 10, 64) // A damaged cookie has no time.
 	return caller, s.key + encoded, nil
 }
 

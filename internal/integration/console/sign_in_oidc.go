@@ -1,6 +1,7 @@
 package console
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -127,7 +128,7 @@ func (s *oidcSignIn) finishFlow(writer http.ResponseWriter, request *http.Reques
 	}
 	tokens, err := flow.RedeemCode(s.verifier.WithHTTPClient(request.Context()), client, request.URL.Query())
 	if err != nil {
-		return apierror.New(apierror.Unauthenticated, "%v", err)
+		return apierror.New(apierror.Unauthenticated, "%s", describeRedemptionFailure(err))
 	}
 	idToken, _, err := oidc.GetIDToken(tokens)
 	if err != nil {
@@ -141,4 +142,21 @@ func (s *oidcSignIn) finishFlow(writer http.ResponseWriter, request *http.Reques
 	}
 	http.Redirect(writer, request, sanitizeNext(saved.Get("next")), http.StatusSeeOther)
 	return nil
+}
+
+// describeRedemptionFailure replaces the errors of the OAuth and HTTP libraries with a cause and a next step.
+func describeRedemptionFailure(err error) string {
+	const nextStep = "Sign in again, and tell an admin if this repeats."
+	var refusal *oauth2.RetrieveError
+	var transportError *url.Error
+	switch {
+	case errors.As(err, &refusal) && refusal.ErrorCode != "":
+		return fmt.Sprintf("The identity provider refused the sign-in with the code %.64q. %s", refusal.ErrorCode, nextStep)
+	case refusal != nil:
+		return fmt.Sprintf("The identity provider failed with HTTP status %d. %s", refusal.Response.StatusCode, nextStep)
+	case errors.As(err, &transportError):
+		return "This node got no answer from the identity provider. " + nextStep
+	default:
+		return capitalizeText(err.Error()) + ". " + nextStep
+	}
 }

@@ -1,6 +1,7 @@
 package console
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -24,29 +25,61 @@ func (b formBuilder) describeAssignments(subject string) (string, error) {
 		formatCount(len(response.AssignedGroups), "group"), formatExamples(response.AssignedGroups, escapeInvisible)), nil
 }
 
-func (b formBuilder) addAssignmentNote(view *form) error {
-	text, err := b.describeAssignments(b.GetField("subject"))
-	if text != "" {
-		view.Notes = append(view.Notes, note{Text: text})
+// listPersonSubjects returns the subject in the URL, and then the other subjects of its person, and names those in view.
+func (b formBuilder) listPersonSubjects(view *form) ([]string, error) {
+	subject := b.GetField("subject")
+	person, err := b.fetchPerson(subject)
+	others := listOtherSubjects(person, subject)
+	if len(others) > 0 {
+		view.Facts = append(view.Facts, fact{"Also applies to the same person's", joinList(others)})
+	}
+	return append([]string{subject}, others...), err
+}
+
+// addPersonRights names the roles, administered groups and assignments of each of subjects, of which the first is that in the URL.
+func (b formBuilder) addPersonRights(view *form, subjects []string) (err error) {
+	for index, subject := range subjects {
+		addNote := func(text string) {
+			if index > 0 {
+				text = "Subject " + escapeInvisible(subject) + ": " + text
+			}
+			view.Notes = append(view.Notes, note{Text: text})
+		}
+		assignments, assignmentsError := b.describeAssignments(subject)
+		if assignments != "" {
+			addNote(assignments)
+		}
+		roles, rolesError := b.records.listRoles(subject)
+		if len(roles) > 0 {
+			addNote(fmt.Sprintf("It has %s: %s.", formatCount(len(roles), "role"), formatExamples(roles, (*pb.RoleBinding).GetRole)))
+		}
+		groups, groupsError := b.records.listAdministeredGroups(subject)
+		if len(groups.Items) > 0 {
+			names := formatExamples(groups.Items, func(g *pb.Group) string { return escapeInvisible(g.GetName()) })
+			addNote(fmt.Sprintf("It administers %s: %s.", groups.FormatCount("group"), names))
+		}
+		err = cmp.Or(err, assignmentsError, ignoreDenial(rolesError), ignoreDenial(groupsError))
 	}
 	return err
 }
 
-// addDisabledEntitlements names the entitlements that stop working while subject is suspended.
-func (b formBuilder) addDisabledEntitlements(view *form, subject string) error {
+// addDisabledEntitlements names the entitlements that stop working while subjects are suspended.
+func (b formBuilder) addDisabledEntitlements(view *form, subjects []string) error {
 	suspended, err := b.records.listSuspendedSubjects()
 	if err != nil {
 		return err
 	}
+	isAffected := func(subject string) bool { return slices.Contains(subjects, subject) }
 	entitlements, err := fetchMatches(b.records.newEntitlementFetcher(&pb.ListEntitlementsRequest{}), func(e *pb.Entitlement) bool {
-		return (entity.Entitlement{Entitlement: e}).IsIssuedBy(subject) || slices.Contains(e.GetApprovers().GetSubjects(), subject)
+		return slices.ContainsFunc(subjects, entity.Entitlement{Entitlement: e}.IsIssuedBy) ||
+			slices.ContainsFunc(e.GetApprovers().GetSubjects(), isAffected)
 	})
 	for _, e := range entitlements.Items {
 		approvers := e.GetApprovers()
 		remaining := slices.DeleteFunc(slices.Clone(approvers.GetSubjects()), func(approver string) bool {
-			return approver == subject || slices.Contains(suspended, approver)
+			return isAffected(approver) || slices.Contains(suspended, approver)
 		})
-		if (entity.Entitlement{Entitlement: e}).IsIssuedBy(subject) {
+		if slices.ContainsFunc(subjects, entity.Entitlement{Entitlement: e}.IsIssuedBy) {
 			view.Notes = append(view.Notes, note{Text: "Nobody can request " + e.GetName() + ", which it defined, until it is reinstated."})
 		} else if len(remaining) < int(e.GetRequiredApprovals()) && len(approvers.GetGroups())+len(approvers.GetStoredGroups()) == 0 {
 			view.Notes = append(view.Notes, note{Text: "No request for " + e.GetName() + " can be approved without it."})

@@ -2,9 +2,11 @@ package console
 
 import (
 	"cmp"
+	"net/http"
 	"slices"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/model"
 )
 
 // subjectView has all that must be reviewed when a subject leaves.
@@ -56,6 +58,11 @@ func showSubject(p *page) error {
 		if err := addSections(view); err != nil {
 			return p.renderResult("subject", view, err)
 		}
+	}
+	// A suspension of the subject "*" would not end the grants to everyone, which lookups list under that name.
+	if view.Subject == model.EveryoneGroup && !view.IsSuspended && len(view.Grants.Items)+len(view.Memberships.Items)+len(view.Roles) == 0 {
+		http.Redirect(p.writer, p.request, formatURL("grants", "group", model.EveryoneGroup), http.StatusSeeOther)
+		return nil
 	}
 	return p.renderResult("subject", view, nil)
 }

@@ -53,8 +53,9 @@ var suspensionForm = formHandler{
 			"Suspend",
 			"subject",
 		)
-		err := p.forms.addSubjectConsequences(view, "They apply again once it is reinstated.")
-		return view, cmp.Or(err, p.forms.addDisabledEntitlements(view, p.GetField("subject")))
+		subjects, personError := p.forms.listPersonSubjects(view)
+		err := p.forms.addSubjectConsequences(view, subjects, "They apply again once it is reinstated.")
+		return view, cmp.Or(err, personError, p.forms.addDisabledEntitlements(view, subjects))
 	},
 	runWrite: func(p *page, operationID string) (*pb.WriteResult, error) {
 		return p.admin.SuspendSubject(p.request.Context(),
@@ -72,8 +73,10 @@ var reinstatementForm = formHandler{
 	},
 	describeForm: func(p *page) (*form, error) {
 		view := p.forms.newConfirmation("Reinstate this subject?",
-			"Its credentials work again, so revoke a leaked one first. None of its own grants comes back.", "Reinstate", "subject")
-		return view, p.forms.addAssignmentNote(view)
+			"Its credentials work again, so revoke a leaked one first. Its roles apply again. None of its own grants comes back.",
+			"Reinstate", "subject")
+		subjects, err := p.forms.listPersonSubjects(view)
+		return view, cmp.Or(err, p.forms.addPersonRights(view, subjects))
 	},
 	runWrite: func(p *page, operationID string) (*pb.WriteResult, error) {
 		return p.admin.ReinstateSubject(p.request.Context(),
@@ -91,7 +94,7 @@ var subjectRevocationForm = formHandler{
 			"Revoke all",
 			"subject",
 		)
-		return view, p.forms.addSubjectConsequences(view, "It can go on using them.")
+		return view, p.forms.addSubjectConsequences(view, []string{p.GetField("subject")}, "It can go on using them.")
 	},
 	runWrite: func(p *page, operationID string) (*pb.WriteResult, error) {
 		return p.permissions.RevokeSubject(p.request.Context(),

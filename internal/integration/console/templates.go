@@ -65,6 +65,9 @@ func escapeDirection(text string) string {
 
 // formatGrantee returns the subject or the group of g. No subject can pass for a group, because its U+00A0 would be escaped.
 func formatGrantee(g *pb.Grant) string {
+	if isEveryoneGrant(g) {
+		return "everyone\u00a0(all subjects)"
+	}
 	if g.GetGroup() != "" {
 		return "group\u00a0" + escapeInvisible(g.GetGroup())
 	}

@@ -6,6 +6,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/state/access"
 	"polaris.example/grantd/internal/state/auditlog"
@@ -76,8 +77,8 @@ func parseAuditQuery(request *pb.QueryAuditRequest) (auditlog.Query, *apierror.E
 	pageSize, failure := resolvePageSize(request.GetPageSize())
 	failure = cmp.Or(failure, validateFilters(request.GetSubject(), request.GetResource()),
 		validation.ValidateTimestamp("start_time", request.GetStartTime()), validation.ValidateTimestamp("end_time", request.GetEndTime()))
-	if request.GetGroup() != "" {
-		failure = cmp.Or(failure, validation.ValidateStoredName(validation.GroupField, request.GetGroup()))
+	if group := request.GetGroup(); group != "" && group != model.EveryoneGroup {
+		failure = cmp.Or(failure, validation.ValidateStoredName(validation.GroupField, group))
 	}
 	return auditlog.Query{Request: request, Subject: request.GetSubject(), PageSize: pageSize}, failure
 }

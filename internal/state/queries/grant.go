@@ -57,6 +57,10 @@ func (r *Reader) ListGrants(caller *wire.Caller, request *pb.ListGrantsRequest) 
 	filter, refusal := r.visibility.authorizeFilter(caller, request)
 	if refusal == nil && request.GetIncludeInherited() {
 		filter.grantees, refusal = r.listAncestors(filter.subject)
+		filter.grantees = slices.DeleteFunc(filter.grantees, func(grantee string) bool {
+			group, isGroup := model.ParseGroupKey(grantee)
+			return isGroup && r.visibility.isForeignGroup(caller, group)
+		})
 	}
 	if refusal != nil {
 		return nil, r.finishQuery(0, refusal)

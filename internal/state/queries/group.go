@@ -141,7 +141,7 @@ func (r *Reader) ListMemberships(caller *wire.Caller, request *pb.ListMembership
 	deletions := tables.NewGroupDeletionFinder(r.view.View)
 	for g := range r.walkMembershipCandidates(filter, request.GetIncludeInactive()) {
 		var membership *pb.Membership
-		isMatch := r.view.Grants.IsRetained(g) && filter.matchesRecord(g)
+		isMatch := r.view.Grants.IsRetained(g) && filter.matchesRecord(g) && !r.visibility.isForeignNesting(caller, g)
 		if isMatch {
 			membership = g.ToMembership(getEndIndex(r.view.Grants.GetRevokedIndex(g.ID), deletions.FindDeletion(g).GetIndex()))
 			isMatch = request.GetIncludeInactive() || membership.RevokedIndex == 0 && g.GetValidity().ExpiresAt > r.summary.Floor

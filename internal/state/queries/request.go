@@ -24,6 +24,17 @@ func (r *Reader) addMembershipEnd(q entity.Request) {
 	}
 }
 
+// hideLostActions leaves a pending request, in memory, only the actions that an approval would grant.
+// One that has lost all keeps them: its approval is refused, and a repetition without actions would ask for everything.
+func hideLostActions(r *Reader, q entity.Request) {
+	if q.GetState() == pb.AccessRequest_PENDING {
+		source, _ := r.summary.FindEntitlement(q.EntitlementId)
+		if remaining := r.view.Requests.ListRemainingActions(q, source); len(remaining) > 0 {
+			q.Actions = remaining
+		}
+	}
+}
+
 func (r *Reader) hideVoidApprovals(q entity.Request) {
 	if q.GetState() == pb.AccessRequest_PENDING {
 		r.view.Requests.DropVoidApprovals(q)
@@ -34,6 +45,7 @@ func (r *Reader) hideVoidApprovals(q entity.Request) {
 func (r *Reader) GetRequest(caller *wire.Caller, request *pb.GetRequestRequest) (*pb.GetRequestResponse, error) {
 	found, refusal := r.view.Requests.FindVisibleRequest(caller, request.GetRequestId())
 	r.hideVoidApprovals(found)
+	hideLostActions(r, found)
 	r.addMembershipEnd(found)
 	if err := r.finishQuery(r.summary.Index, refusal); err != nil {
 		return nil, err
@@ -63,6 +75,7 @@ func (r *Reader) ListRequests(caller *wire.Caller, request *pb.ListRequestsReque
 	for id := range candidates {
 		q, exists := r.view.Requests.FindRequest(id)
 		r.hideVoidApprovals(q)
+		hideLostActions(r, q)
 		r.addMembershipEnd(q)
 		if !result.addCandidate(r.visibility.redactRequest(caller, q), entity.RequestIDKind.FormatID(id), exists && isInScope(q)) {
 			break

@@ -79,6 +79,22 @@ func (v visibilityRules) canSeeGroupGrants(caller *wire.Caller, group string) bo
 	return isMember || group == model.EveryoneGroup || v.view.Groups.IsAdministrator(caller, v.view.Groups.GetGroup(group))
 }
 
+// isForeignGroup reports whether caller is a tenant, and group is another tenant's to which caller has no relation.
+// An admin can nest the tenant's own group in it, which must not reveal its name or its grants.
+func (v visibilityRules) isForeignGroup(caller *wire.Caller, group string) bool {
+	permission := v.summary.Access.ResolvePermission(caller, access.ReadTenantNames)
+	return group != "" && !permission.IsEmpty() &&
+		!v.summary.Access.TenantNames.CanListName(&permission, group, v.view.Groups.GetGroup(group).BelongsToTenant) &&
+		!v.canSeeGroupGrants(caller, group)
+}
+
+// isForeignNesting reports whether the membership g names a group for which isForeignGroup holds, and is none that caller may manage.
+func (v visibilityRules) isForeignNesting(caller *wire.Caller, g entity.Grant) bool {
+	_, memberGroup := g.SplitGrantee()
+	return memberGroup != "" && !v.canListMemberships(caller, "", g.MemberOf) &&
+		(v.isForeignGroup(caller, g.MemberOf) || v.isForeignGroup(caller, memberGroup))
+}
+
 // canReadGrant is CanSeeGrant, and also accepts the grants of the caller's groups.
 func (v visibilityRules) canReadGrant(caller *wire.Caller, g entity.Grant) bool {
 	_, group := g.SplitGrantee()

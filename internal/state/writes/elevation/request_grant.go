@@ -7,25 +7,10 @@ import (
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/state/entity"
 	"polaris.example/grantd/internal/state/execution"
-	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/state/writes/grants"
 	"polaris.example/grantd/internal/wire"
 )
-
-// listRemainingActions returns the actions of the pending request q that neither it nor the grant that it extends has lost through a set.
-func listRemainingActions(e *execution.Context, q entity.Request, source entity.Entitlement) []string {
-	if !e.HasRule(migration.ApprovalsDropLostActions) || len(source.ActionSets) == 0 {
-		return q.Actions
-	}
-	originID := q.ID
-	if extended, isExtension := e.Requests.FindExtendedRequest(q); isExtension {
-		originID = extended.ParseGrantID()
-	}
-	return slices.DeleteFunc(slices.Clone(q.Actions), func(action string) bool {
-		return !entity.HasAction(source.Actions, action) && !e.ActionSets.HasActionSince(source.ActionSets, action, originID)
-	})
-}
 
 // maxReplaceableShardLength bounds the requests for which one removal searches another path. Further ones get a fixed path.
 const maxReplaceableShardLength = 1024

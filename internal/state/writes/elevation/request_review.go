@@ -119,7 +119,7 @@ func (o approveRequestOperation) ExecuteWrite(e *execution.Context) *apierror.Er
 	if refusal := e.GetPersonTable().CheckTokenIDs(e.Caller); refusal != nil {
 		return refusal
 	}
-	if q.Actions = listRemainingActions(e, q, source); len(q.Actions) == 0 {
+	if q.Actions = e.Requests.ListRemainingActions(q, source); len(q.Actions) == 0 {
 		return apierror.NewForField(apierror.FailedPrecondition, validation.RequestIDField,
 			"request %s lost all its actions when they were removed from an action set; request again", q.RequestId)
 	}

@@ -2,7 +2,6 @@ package console
 
 import (
 	"context"
-	"fmt"
 	"html"
 	"log/slog"
 	"math"
@@ -29,7 +28,10 @@ import (
 
 const testAdmin = "test-server:admin"
 
-var tagPattern = regexp.MustCompile(`<[^>]*>`)
+var (
+	tagPattern         = regexp.MustCompile(`<[^>]*>`)
+	hiddenInputPattern = regexp.MustCompile(`<input type="hidden" name="(\w+)" value="([^"]*)"`)
+)
 
 // fixedSignIn identifies every request as subject.
 type fixedSignIn struct {
@@ -123,11 +125,13 @@ func (f *pageFixture) getText(subject, path string) string {
 	return extractText(f.getHTML(subject, path))
 }
 
-// submitForm submits the form at path without values, and returns the text of the page to which it redirects.
-func (f *pageFixture) submitForm(subject, path string) string {
+// submitForm submits the form at path with the URL-encoded values, and returns the text of the page to which it redirects.
+func (f *pageFixture) submitForm(subject, path, values string) string {
 	f.Helper()
-	token := regexp.MustCompile(csrfField + `" value="(\w+)"`).FindStringSubmatch(f.getHTML(subject, path))[1]
-	request := httptest.NewRequestWithContext(f.Context(), http.MethodPost, Path+path, strings.NewReader(csrfField+"="+token))
+	for _, match := range hiddenInputPattern.FindAllStringSubmatch(f.getHTML(subject, path), -1) {
+		values += "&" + match[1] + "=" + url.QueryEscape(html.UnescapeString(match[2]))
+	}
+	request := httptest.NewRequestWithContext(f.Context(), http.MethodPost, Path+path, strings.NewReader(values))
 	request.Header.Set("Content-Type", "application/x-www-form-urlencoded")
 	response := f.serveRequest(subject, request)
 	testutil.RequireEqual(f, "status of the submission", response.Code, http.StatusSeeOther)
@@ -140,24 +144,12 @@ func extractText(page string) string {
 	return strings.Join(strings.Fields(html.UnescapeString(tagPattern.ReplaceAllString(page, " "))), " ")
 }
 
-// expectWrongText marks the known issue that page contains wrongText.
-func (f *pageFixture) expectWrongText(page, wrongText string) {
+// requireText requires that page has each of fragments, and none of those that start with "!".
+func (f *pageFixture) requireText(page string, fragments ...string) {
 	f.Helper()
-	testutil.ExpectFailure(f, "the page wrongly contains", func() error {
-		if strings.Contains(page, wrongText) {
-			return fmt.Errorf("the page wrongly contains %q", wrongText)
+	for _, fragment := range fragments {
+		if text, isForbidden := strings.CutPrefix(fragment, "!"); strings.Contains(page, text) == isForbidden {
+			f.Errorf("the page does not match %q: %s", fragment, page)
 		}
-		return nil
-	})
-}
-
-// expectMissingText marks the known issue that page lacks expectedText.
-func (f *pageFixture) expectMissingText(page, expectedText string) {
-	f.Helper()
-	testutil.ExpectFailure(f, "the page lacks", func() error {
-		if !strings.Contains(page, expectedText) {
-			return fmt.Errorf("the page lacks %q", expectedText)
-		}
-		return nil
-	})
+	}
 }

@@ -1,0 +1,198 @@
+package console
+
+import (
+	"slices"
+	"strings"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/state/entity"
+)
+
+// maxRestrictionExplanationCount bounds the Explain calls of one page.
+const maxRestrictionExplanationCount = 20
+
+// restriction is what deny rules and conditions take from an active grant.
+type restriction struct {
+	// Causes are clauses such as "deny rule freeze denies read on prod/**".
+	Causes []string
+	// IsRefused means that the grant allows nothing now.
+	IsRefused bool
+}
+
+// restrictionFinder finds the restrictions of the grants on one page.
+type restrictionFinder struct {
+	*page
+	restrictionsByGrantID map[string]restriction
+	explanationCount      int
+}
+
+// FindRestriction returns the zero value for a grant that is not active, or whose restrictions the caller may not read.
+func (p *page) FindRestriction(g *pb.Grant) restriction {
+	f := p.restrictions
+	result, isCached := f.restrictionsByGrantID[g.GetGrantId()]
+	if isCached || p.GetGrantState(g) != "active" {
+		return result
+	}
+	if g.GetSubject() == p.Caller.GetSubject() || p.Name == "access" || !p.GetAuthority().CanListDenyRules() {
+		result = f.findOwnRestriction(g)
+	} else {
+		result = f.findDefinedRestriction(g)
+	}
+	f.restrictionsByGrantID[g.GetGrantId()] = result
+	return result
+}
+
+func (f *restrictionFinder) listGrantedActions(g *pb.Grant) []string {
+	actions := slices.DeleteFunc(slices.Clone(g.GetActions()), func(action string) bool { return slices.Contains(g.GetLostActions(), action) })
+	for _, name := range g.GetActionSets() {
+		actions = append(actions, f.records.listSetActions(name)...)
+	}
+	return model.CanonicalizeActions(actions)
+}
+
+func getGrantPattern(g *pb.Grant) model.Pattern {
+	return model.Pattern{Text: g.GetResource(), HasWildcards: g.GetHasWildcards()}
+}
+
+// intersectActions takes sorted lists, either of which may have model.AllActions.
+func intersectActions(actions, others []string) []string {
+	if slices.Contains(actions, model.AllActions) {
+		return others
+	}
+	return slices.DeleteFunc(slices.Clone(actions), func(action string) bool { return !entity.HasAction(others, action) })
+}
+
+func describeDenial(rule string, actions []string, resource string) string {
+	return "deny rule " + rule + " denies " + formatExamples(actions, escapeInvisible) + " on " + escapeInvisible(resource)
+}
+
+// newSamplePath returns a path that pattern covers.
+func newSamplePath(pattern string) string {
+	segments := strings.Split(pattern, "/")
+	for index, segment := range segments {
+		if segment == "*" || segment == model.AllResources {
+			segments[index] = "_"
+		}
+	}
+	return strings.Join(segments, "/")
+}
+
+// findOwnRestriction compares g with the caller's effective access, which needs no role. It finds nothing for a grant of others.
+func (f *restrictionFinder) findOwnRestriction(g *pb.Grant) (result restriction) {
+	if g.GetSubject() != "" && g.GetSubject() != f.Caller.GetSubject() {
+		return result
+	}
+	accesses, err := f.policies.listOwnAccesses()
+	var access *pb.Access
+	if index := slices.IndexFunc(accesses.Items, func(a *pb.Access) bool { return a.GetGrantId() == g.GetGrantId() }); index >= 0 {
+		access = accesses.Items[index]
+	} else if err != nil || accesses.NextPageToken != "" {
+		return restriction{Causes: []string{"whether a deny rule or a condition refuses it is unknown"}}
+	}
+	for _, exclusion := range access.GetExclusions() {
+		result.Causes = append(result.Causes, describeDenial(exclusion.GetDenyRule(), exclusion.GetActions(), exclusion.GetResource()))
+	}
+	refused := slices.DeleteFunc(f.listGrantedActions(g), func(action string) bool { return entity.HasAction(access.GetActions(), action) })
+	if len(refused) > 0 {
+		causes := f.explainRefusal(g, refused)
+		result.Causes, result.IsRefused = append(result.Causes, causes...), access == nil && len(causes) > 0
+	}
+	return result
+}
+
+// explainRefusal says why the caller does not get the refused actions from g.
+// It returns nil unless a deny rule or a condition is the cause.
+func (f *restrictionFinder) explainRefusal(g *pb.Grant, refused []string) (causes []string) {
+	var response *pb.ExplainResponse
+	if f.explanationCount++; f.explanationCount <= maxRestrictionExplanationCount {
+		check := &pb.CheckRequest{Subject: f.Caller.GetSubject(), Action: refused[0], Resource: newSamplePath(g.GetResource())}
+		if check.Action == model.AllActions {
+			check.Action = unnamedAction
+		}
+		response, _ = f.permissions.Explain(f.request.Context(), check) // After a failure, the cause has no name.
+	}
+	index := slices.IndexFunc(response.GetCandidates(), func(c *pb.ExplainedGrant) bool { return c.Chain[0].GetGrantId() == g.GetGrantId() })
+	if index < 0 {
+		if g.GetSubject() == "" && !isEveryoneGrant(g) {
+			return nil // The caller may not be a member.
+		}
+		return []string{"a deny rule or a condition refuses " + formatExamples(refused, escapeInvisible)}
+	}
+	for _, explained := range response.GetDenyRules() {
+		if rule := explained.GetRule(); explained.GetDenies() && model.NewPattern(rule.GetResource()).Covers(getGrantPattern(g)) {
+			denied := intersectActions(refused, rule.GetActions())
+			causes = append(causes, describeDenial(rule.GetName(), denied, rule.GetResource()))
+			refused = slices.DeleteFunc(slices.Clone(refused), func(action string) bool { return slices.Contains(denied, action) })
+		}
+	}
+	if candidate := response.Candidates[index]; candidate.GetReason() == pb.Reason_CONDITION_FAILED {
+		return append(causes, rewordMessage(candidate.GetExplanation()))
+	}
+	if len(causes) > 0 && len(refused) > 0 {
+		causes = append(causes, f.explainRefusal(g, refused)...)
+	}
+	return causes
+}
+
+// findDefinedRestriction compares g with the definitions of deny rules and conditions, without regard to a subject's groups.
+func (f *restrictionFinder) findDefinedRestriction(g *pb.Grant) (result restriction) {
+	rules, rulesError := f.policies.listDenyRules()
+	if rulesError != nil {
+		result.Causes = []string{"whether a deny rule refuses it is unknown"}
+	}
+	granted := f.listGrantedActions(g)
+	remaining := slices.Clone(granted)
+	for _, rule := range rules.Items {
+		pattern, denied := model.NewPattern(rule.GetResource()), intersectActions(granted, rule.GetActions())
+		if len(denied) == 0 || !pattern.Intersects(getGrantPattern(g)) || rule.GetNotBefore().AsTime().After(f.Now) ||
+			slices.Contains(rule.GetExceptGroups(), g.GetGroup()) {
+			continue
+		}
+		cause := describeDenial(rule.GetName(), denied, rule.GetResource())
+		if len(rule.GetExceptGroups()) > 0 {
+			cause += ", except to members of " + formatExamples(rule.GetExceptGroups(), escapeInvisible)
+		} else if pattern.Covers(getGrantPattern(g)) {
+			remaining = slices.DeleteFunc(remaining, func(action string) bool { return entity.HasAction(denied, action) })
+		}
+		result.Causes = append(result.Causes, cause)
+	}
+	brokenConditions := f.describeBrokenConditions(g)
+	result.Causes = append(result.Causes, brokenConditions...)
+	result.IsRefused = len(granted) > 0 && len(remaining) == 0 || len(brokenConditions) > 0
+	return result
+}
+
+// describeBrokenConditions has a clause for each condition of g that can never hold.
+func (f *restrictionFinder) describeBrokenConditions(g *pb.Grant) (causes []string) {
+	for _, name := range append([]string{g.GetCondition()}, g.GetInheritedConditions()...) {
+		if name == "" {
+			continue
+		}
+		conditions, err := f.policies.listConditions()
+		switch index := slices.IndexFunc(conditions.Items, func(c *pb.Condition) bool { return c.GetName() == name }); {
+		case index < 0 && err == nil && conditions.NextPageToken == "" && f.GetAuthority().IsAuditor:
+			causes = append(causes, "condition "+name+" was deleted")
+		case index >= 0 && len(conditions.Items[index].GetDeletedGroups()) > 0:
+			causes = append(causes, "condition "+name+" requires a deleted group")
+		}
+	}
+	return causes
+}
+
+// listRequestRestrictions returns the causes that restrict the grants of the caller's active request.
+func (f *restrictionFinder) listRequestRestrictions(request *pb.AccessRequest) (causes []string) {
+	parts := listParts(request)
+	parts[0].GrantId = request.GetGrantId()
+	for _, part := range parts {
+		g := &pb.Grant{
+			GrantId:      part.GetGrantId(),
+			Subject:      request.GetRequester(),
+			Resource:     part.GetResource(),
+			Actions:      part.GetActions(),
+			HasWildcards: true,
+		}
+		causes = append(causes, f.findOwnRestriction(g).Causes...)
+	}
+	return slices.Compact(causes)
+}
