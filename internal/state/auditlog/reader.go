@@ -3,6 +3,7 @@ package auditlog
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
@@ -37,12 +38,22 @@ type Reader struct {
 	err               error
 }
 
-// WalkLaterRecords visits the stored records that follow record in its log entry.
-func (r *Reader) WalkLaterRecords(record *pb.AuditRecord, visit func(*pb.AuditRecord) (shouldContinue bool)) {
-	r.scanRange(newSequencePrefix(keyspace.PrefixAudit, record.Sequence+1), []byte{keyspace.PrefixAudit + 1}, func(key, value []byte) bool {
-		stored, isDecoded := r.decodeRecord(key, value)
-		return isDecoded && stored.Record.Index == record.Index && visit(stored.Record)
-	})
+// ReadEntryRecords returns record and the other stored records of its log entry, in ascending order.
+func (r *Reader) ReadEntryRecords(record *pb.AuditRecord, afterStep func()) []*pb.AuditRecord {
+	readNeighbors := func(step int64) (neighbors []*pb.AuditRecord) {
+		for sequence := record.Sequence + uint64(step); sequence > 0; sequence += uint64(step) {
+			stored := r.readRecords(1, recordRange{keyspace.PrefixAudit, sequence, sequence})
+			afterStep()
+			if len(stored) == 0 || stored[0].Record.Index != record.Index {
+				break
+			}
+			neighbors = append(neighbors, stored[0].Record)
+		}
+		return neighbors
+	}
+	earlier := readNeighbors(-1)
+	slices.Reverse(earlier)
+	return slices.Concat(earlier, []*pb.AuditRecord{record}, readNeighbors(1))
 }
 
 // GetError returns the first storage failure.

@@ -28,17 +28,23 @@ type resolver struct {
 	grantees       []string
 	isRevokedIndex map[uint64]bool
 	deletions      *tables.GroupDeletionFinder
-	// creatingSequences and isSuccessorRead are the cache of isCreatedAfter. They are keyed by the ID and by the sequence of a record.
-	creatingSequences map[model.ID]uint64
-	isSuccessorRead   map[uint64]bool
+	// lastEntry is complete. It serves a search, which resolves one record at a time.
+	lastEntry *logEntry
+}
+
+// logEntry has the audit records of one log index. They are resolved together, because the state knows only the index of an end.
+type logEntry struct {
+	index          uint64
+	records        []*pb.AuditRecord
+	grantees       []string
+	endsBySequence map[uint64][]*wire.CascadeEnd
 }
 
 // NewResolver returns a resolver that is valid until snapshot is closed.
 func NewResolver(snapshot *tables.Snapshot) auditlog.CascadeResolver {
 	return &resolver{
 		view: snapshot, idsByListing: map[keyspace.Listing][]model.ID{}, recordsByID: map[model.ID]entity.Grant{},
-		deletions:         tables.NewGroupDeletionFinder(snapshot.View),
-		creatingSequences: map[model.ID]uint64{}, isSuccessorRead: map[uint64]bool{},
+		deletions: tables.NewGroupDeletionFinder(snapshot.View),
 	}
 }
 
@@ -49,71 +55,52 @@ func NewResolver(snapshot *tables.Snapshot) auditlog.CascadeResolver {
 // Each round descends one level in the trees of all records, and reads that level's listings in one pass.
 func (r *resolver) ResolveCascades(records []*wire.SegmentRecord, grantees []string, afterStep func()) error {
 	r.afterStep = afterStep
-	for incomplete := slices.Clone(records); len(incomplete) > 0; r.missingListings = r.missingListings[:0] {
-		incomplete = slices.DeleteFunc(incomplete, func(record *wire.SegmentRecord) bool {
+	log, entriesByIndex := r.view.NewAuditReader(nil), map[uint64]*logEntry{}
+	if last := r.lastEntry; last != nil && slices.Equal(last.grantees, grantees) && (last.grantees == nil) == (grantees == nil) {
+		entriesByIndex[last.index] = last
+	}
+	var incomplete []*logEntry
+	for _, result := range records {
+		if index := result.Record.Index; entriesByIndex[index] == nil && audit.HasChange(result.Record, audit.IsCascade) {
+			r.lastEntry = &logEntry{index: index, records: log.ReadEntryRecords(result.Record, afterStep), grantees: grantees}
+			entriesByIndex[index], incomplete = r.lastEntry, append(incomplete, r.lastEntry)
+		}
+	}
+	r.view.SetError(log.GetError())
+	for ; len(incomplete) > 0; r.missingListings = r.missingListings[:0] {
+		incomplete = slices.DeleteFunc(incomplete, func(entry *logEntry) bool {
 			missingCount := len(r.missingListings)
-			r.resolveRecord(record, grantees)
+			r.resolveEntry(entry)
 			return len(r.missingListings) == missingCount
 		})
 		r.view.JoinListings(r.idsByListing, r.missingListings, afterStep)
 	}
+	for _, result := range records {
+		if result.CascadeEnds = nil; audit.HasChange(result.Record, audit.IsCascade) {
+			result.CascadeEnds = entriesByIndex[result.Record.Index].endsBySequence[result.Record.Sequence]
+			result.HasUnknownCascade = model.TimeFromProto(result.Record.TimeFloor) <= r.view.Summary.Floor.Add(-model.RetryWindow)
+		}
+	}
 	return r.view.GetError()
 }
 
-// resolveRecord sets the cascades of result as far as idsByListing has their listings.
-func (r *resolver) resolveRecord(result *wire.SegmentRecord, grantees []string) {
-	result.CascadeEnds = nil
-	if !audit.HasChange(result.Record, audit.IsCascade) {
-		return
-	}
-	result.HasUnknownCascade = model.TimeFromProto(result.Record.TimeFloor) <= r.view.Summary.Floor.Add(-model.RetryWindow)
+// resolveEntry sets the cascades of entry as far as idsByListing has their listings.
+func (r *resolver) resolveEntry(entry *logEntry) {
+	entry.endsBySequence = map[uint64][]*wire.CascadeEnd{}
 	t := traversal{
-		resolver: r, record: result.Record, selectedGrantees: grantees, isUncreated: map[model.ID]bool{},
+		resolver: r, selectedGrantees: entry.grantees, isUncreated: map[model.ID]bool{},
 		isVisited: map[model.ID]bool{}, isListedMembership: map[model.ID]bool{}, uncreatedCounts: map[removalTarget]int{},
 	}
-	var events []*pb.AuditEvent
-	for _, call := range result.Record.Calls {
-		events = append(events, call.Events...)
-	}
-	for _, event := range events {
-		for _, id := range listCreatedIDs(event) {
-			t.isUncreated[id] = true
-		}
-	}
-	for position, event := range events {
-		for _, id := range listCreatedIDs(event) {
-			delete(t.isUncreated, id)
-		}
-		for _, change := range audit.ListChanges(event) {
-			if !audit.IsCascade(change) && !audit.IsCascade(event.GetChange()) {
-				continue
-			}
-			for _, end := range t.listEnds(change) {
-				result.CascadeEnds = append(result.CascadeEnds, &wire.CascadeEnd{EventPosition: uint32(position), Change: end})
+	for _, record := range entry.records {
+		for event := range audit.WalkEvents(record) {
+			for _, id := range listCreatedIDs(event) {
+				t.isUncreated[id] = true
 			}
 		}
 	}
-}
-
-// isCreatedAfter reports whether a later audit record of the same log entry creates the grant or the membership with id.
-func (r *resolver) isCreatedAfter(id model.ID, record *pb.AuditRecord) bool {
-	if !r.isSuccessorRead[record.Sequence] {
-		r.isSuccessorRead[record.Sequence] = true
-		log := r.view.NewAuditReader(nil)
-		log.WalkLaterRecords(record, func(later *pb.AuditRecord) bool {
-			for event := range audit.WalkEvents(later) {
-				for _, created := range listCreatedIDs(event) {
-					r.creatingSequences[created] = later.Sequence
-				}
-			}
-			r.afterStep()
-			wasRead := r.isSuccessorRead[later.Sequence]
-			r.isSuccessorRead[later.Sequence] = true
-			return !wasRead
-		})
-		r.view.SetError(log.GetError())
+	for _, record := range entry.records {
+		entry.endsBySequence[record.Sequence] = t.listRecordEnds(record)
 	}
-	return r.creatingSequences[id] > record.Sequence
 }
 
 // hasRevokedGrant reports whether revokedIndex ended a grant of one of grantees. If not, a search for them skips that record's traversal.

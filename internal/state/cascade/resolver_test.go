@@ -139,3 +139,34 @@ func BenchmarkResolveCascades(b *testing.B) {
 		f.SealSegment(&builder, reader, reader.GetSummary().GetLastAuditSequence(), 1)
 	}
 }
+
+// Routine and security events share no audit record, so the repeated removal is in several records of one entry.
+func TestRepeatedRemovalListsEachEndOnceInItsEntry(t *testing.T) {
+	for _, removal := range []string{"revoke", "revoke_subject"} {
+		f := statetest.NewFixture(t)
+		root := f.IssueGrant("alice", time.Hour)
+		f.ExpectWrite("alice", f.NewDelegation(root, "bob"), statetest.Succeeded)
+		var writes []*pb.Write
+		expectedEndCount := 1
+		for number := range 4 {
+			write := f.NewRevoke(root)
+			if removal == "revoke_subject" {
+				write, expectedEndCount = f.ParseWrite(`revoke_subject {subject: "alice"}`), 2
+			}
+			writes = append(writes, write, f.ParseWrite(`create_group {group: "team%d"}`, number), f.NewGrant("carol", time.Hour))
+		}
+		firstSequence := f.Machine.GetSummary().GetLastAuditSequence() + 1
+		f.ApplyWrites("admin", writes...)
+		page, err := f.NewReader().QueryAudit(statetest.NewCaller("admin"), &pb.QueryAuditRequest{Subject: "bob"})
+		testutil.RequireNoError(t, err)
+		matches := slices.DeleteFunc(page.Matches, func(match *pb.AuditMatch) bool { return !match.ByCascade })
+		testutil.RequireEqual(t, "ends in the search after "+removal, len(matches), 1)
+		ends, _ := listCascadeEnds(f)
+		testutil.RequireEqual(t, "ends in one segment after "+removal, len(ends), expectedEndCount)
+		records, err := audit.DecodeSegment(f.SealSegment(&audit.SegmentBuilder{}, f.NewReader(), firstSequence+1, 1<<30))
+		testutil.RequireNoError(t, err)
+		for _, record := range records {
+			testutil.RequireEqual(t, "ends in a segment that starts after the first "+removal, len(record.CascadeEnds), 0)
+		}
+	}
+}

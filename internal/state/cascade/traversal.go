@@ -1,6 +1,7 @@
 package cascade
 
 import (
+	"slices"
 	"strings"
 
 	pb "polaris.example/grantd/api/grantdv1"
@@ -9,15 +10,16 @@ import (
 	"polaris.example/grantd/internal/state/auditlog"
 	"polaris.example/grantd/internal/state/entity"
 	"polaris.example/grantd/internal/state/keyspace"
+	"polaris.example/grantd/internal/wire"
 )
 
-// traversal is the progress through the events of one audit record.
+// traversal is the progress through the events of one log entry.
 type traversal struct {
 	*resolver
 	record *pb.AuditRecord
 	// selectedGrantees is the argument of ResolveCascades.
 	selectedGrantees []string
-	// isUncreated has the grants and memberships that the later events of record create.
+	// isUncreated has the grants and memberships that the later events create.
 	isUncreated map[model.ID]bool
 	// isVisited and isListedMembership are needed because a batch can revoke one tree many times, or each of its subtrees.
 	isVisited, isListedMembership map[model.ID]bool
@@ -29,7 +31,26 @@ type traversal struct {
 
 type removalTarget struct{ subject, grantID, entitlementID, group, membershipID string }
 
-// listEnds returns the memberships and grants that change ended, and that no earlier event of the record has.
+// listRecordEnds continues the traversal with the next record of the entry.
+func (t *traversal) listRecordEnds(record *pb.AuditRecord) (ends []*wire.CascadeEnd) {
+	t.record = record
+	for position, event := range slices.Collect(audit.WalkEvents(record)) {
+		for _, id := range listCreatedIDs(event) {
+			delete(t.isUncreated, id)
+		}
+		for _, change := range audit.ListChanges(event) {
+			if !audit.IsCascade(change) && !audit.IsCascade(event.GetChange()) {
+				continue
+			}
+			for _, end := range t.listEnds(change) {
+				ends = append(ends, &wire.CascadeEnd{EventPosition: uint32(position), Change: end})
+			}
+		}
+	}
+	return ends
+}
+
+// listEnds returns the memberships and grants that change ended, and that no earlier event of the entry has.
 func (t *traversal) listEnds(change *pb.Change) []*pb.Change {
 	target := removalTarget{change.Subject, change.GrantId, change.EntitlementId, change.Group, strings.Join(change.MembershipIds, " ")}
 	uncreatedCount, isRepeated := t.uncreatedCounts[target]
@@ -46,8 +67,7 @@ func (t *traversal) listEnds(change *pb.Change) []*pb.Change {
 
 // isCandidate reports whether the present event can have ended the grant or the membership with id, by its creation.
 func (t *traversal) isCandidate(id model.ID) bool {
-	return id.GetIndex() < t.record.Index && !t.isRepeated ||
-		id.GetIndex() == t.record.Index && !t.isUncreated[id] && !t.isCreatedAfter(id, t.record)
+	return id.GetIndex() < t.record.Index && !t.isRepeated || id.GetIndex() == t.record.Index && !t.isUncreated[id]
 }
 
 // listMembershipEnds returns the memberships that ended with the subject or the group that change removed.
