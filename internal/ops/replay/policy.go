@@ -111,7 +111,7 @@ func (r *replay) conjoinConditions(ctx context.Context) error {
 			r.lost.revocations[position] = nil
 		}
 		for _, present := range page.GetConditions() {
-			if isUnsatisfiable, err := r.requiresDeletedGroup(ctx, present); err != nil {
+			if isUnsatisfiable, err := r.lost.requiresDeletedGroup(ctx, r.cluster, present); err != nil {
 				return err
 			} else if isUnsatisfiable {
 				deletion := &pb.DeleteConditionRequest{Name: put.Name}
@@ -131,10 +131,10 @@ func (r *replay) conjoinConditions(ctx context.Context) error {
 }
 
 // requiresDeletedGroup reports whether a required group of present is absent, or will be after the replay.
-func (r *replay) requiresDeletedGroup(ctx context.Context, present *pb.Condition) (bool, error) {
+func (h *lostHistory) requiresDeletedGroup(ctx context.Context, cluster Cluster, present *pb.Condition) (bool, error) {
 	for _, group := range present.RequiredGroups {
-		stored, err := r.cluster.ListGroups(ctx, &pb.ListGroupsRequest{Group: group})
-		if err != nil || len(stored.GetGroups()) == 0 || r.lost.deletedGroups[group] {
+		stored, err := cluster.ListGroups(ctx, &pb.ListGroupsRequest{Group: group})
+		if err != nil || len(stored.GetGroups()) == 0 || h.deletedGroups[group] {
 			return err == nil, err
 		}
 	}
