@@ -3,6 +3,7 @@
 package test
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -14,6 +15,7 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/client"
+	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/config"
 	"polaris.example/grantd/internal/dev/devcluster"
 	"polaris.example/grantd/internal/ops/deployment"
@@ -67,8 +69,24 @@ func TestReplicasShortOfResourcesRefuseOnlyNewGrants(t *testing.T) {
 
 	retriedGrant := []string{"grant", "user:bob", "read", "db", "--ttl", "1h", "--node", "a2", "--operation-id", client.NewOperationID()}
 	admin.requireOutput(retriedGrant...)
+	batch := &pb.BatchWriteRequest{Writes: []*pb.Write{{Operation: &pb.Write_Grant{Grant: &pb.GrantRequest{
+		OperationId: client.NewOperationID(), Subject: "user:carol", Resource: "db", Actions: []string{"read"}, Ttl: durationpb.New(time.Hour),
+	}}}}}
+	sendBatch := func() (reasons string) {
+		caller := requireValue(cluster.NewNodeClient("a2", cluster.Admin))(t)
+		defer caller.Close()
+		for _, result := range requireValue(caller.BatchWrite(harness.NewContext(t), batch))(t).GetResults() {
+			reasons += cmp.Or(result.GetError().GetReason(), "OK") + " "
+		}
+		return strings.TrimSpace(reasons)
+	}
+	testutil.RequireEqual(t, "result of the first attempt", sendBatch(), "OK")
 	restartNode("c1", math.MaxUint32, 1)
 	waitForGrant("a2", "low on a1, b1, c1")
+	batch.Writes = append(batch.Writes,
+		&pb.Write{Operation: &pb.Write_CreateGroup{CreateGroup: &pb.CreateGroupRequest{OperationId: client.NewOperationID(), Group: "team"}}},
+		&pb.Write{Operation: &pb.Write_DeleteGroup{DeleteGroup: &pb.DeleteGroupRequest{OperationId: client.NewOperationID(), Group: "team"}}})
+	testutil.RequireEqual(t, "results of a batch with a retry", sendBatch(), "OK RESOURCES_LOW NOT_FOUND")
 	admin.requireOutput(retriedGrant...)
 	admin.expectExit(1, "disk space is below its reserve", "doctor")
 	admin.expectExit(1, "memory is below its reserve", "doctor")

@@ -97,7 +97,21 @@ func (r *Replica) Write(ctx context.Context, caller *wire.Caller, writes []*pb.W
 	if readError != nil || !slices.ContainsFunc(refused, func(write *pb.Write) bool { return retries[write] }) {
 		return results, err
 	}
-	return r.submitWrites(ctx, caller, writes, retries)
+	if err != nil {
+		return r.submitWrites(ctx, caller, writes, retries)
+	}
+	// The revocations have run, so an earlier write that ran now would be out of order. It keeps its refusal.
+	retried := slices.DeleteFunc(refused, func(write *pb.Write) bool { return !retries[write] })
+	outcomes, err := r.submitWrites(ctx, caller, retried, retries)
+	if err != nil {
+		return nil, err
+	}
+	for index, write := range writes {
+		if len(retried) > 0 && write == retried[0] {
+			results[index], outcomes, retried = outcomes[0], outcomes[1:], retried[1:]
+		}
+	}
+	return results, nil
 }
 
 func (r *Replica) submitWrites(
