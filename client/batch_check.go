@@ -17,7 +17,9 @@ const (
 	maxExplainedCount = 256
 	// maxRepeatableRoundCount bounds the rounds of Explain calls in which a briefly stalled call is repeated.
 	maxRepeatableRoundCount = 3
-	// The client turns an allow that may have expired into a denial only within these two limits, and otherwise asks again.
+	// minRemainingRoundCount is the number of rounds that must fit before the deadline for a repetition that is not required.
+	minRemainingRoundCount = 5
+	// The client turns an allow that may have expired into a denial only after those rounds and within these two limits.
 	// maxResultDelay limits the time from the earliest possible decision to its receipt, by which the denial can be early.
 	// It is the default of max_clock_uncertainty. maxRemainingValidity limits the time in which a renewal can go unnoticed.
 	maxResultDelay       = 500 * time.Millisecond
@@ -75,12 +77,14 @@ func (c *Client) BatchCheck(ctx context.Context, queries []Query) ([]Decision, e
 	}
 	// Asking again for only the expired allows would never end if grants expire less than
 	// a round trip apart. Those that are about to expire therefore get their latest expiry,
-	// after which no further request is needed (journal/decisions/sdk-failover.md).
+	// after which the client can deny them by itself (journal/decisions/sdk-failover.md).
 	startedAt, clock, roundIndex := readClock(), new(batchClock), 0
 	err := c.decideEntries(ctx, entries, clock)
 	for isFirstRepetition := true; err == nil; isFirstRepetition = false {
 		now := readClock()
-		expired, expiring := listExpiringAllows(entries, now, 2*(now-startedAt))
+		deadline, _ := ctx.Deadline()
+		mayDeny := roundIndex >= maxRepeatableRoundCount || time.Until(deadline) < minRemainingRoundCount*(now-startedAt)
+		expired, expiring := listExpiringAllows(entries, now, 2*(now-startedAt), mayDeny)
 		switch startedAt = now; {
 		case len(expired) == 0:
 			return decisions, nil
@@ -95,14 +99,14 @@ func (c *Client) BatchCheck(ctx context.Context, queries []Query) ([]Decision, e
 }
 
 // listExpiringAllows returns the allows whose grant may have expired by now, and by now plus
-// margin. It leaves out those that no other grant outlasts, and makes them denials once they expire.
-func listExpiringAllows(entries []*batchEntry, now, margin time.Duration) (expired, expiring []*batchEntry) {
+// margin. It leaves out those that no other grant outlasts until they expire. With mayDeny, it then makes them denials.
+func listExpiringAllows(entries []*batchEntry, now, margin time.Duration, mayDeny bool) (expired, expiring []*batchEntry) {
 	for _, entry := range entries {
 		if !entry.decision.mayHaveExpired(now + margin - entry.sentAt) {
 			continue
 		}
 		switch isExpired := entry.decision.mayHaveExpired(now - entry.sentAt); {
-		case isExpired && entry.hasLatestExpiry && entry.decision.mayHaveExpired(maxRemainingValidity):
+		case isExpired && mayDeny && entry.hasLatestExpiry && entry.decision.mayHaveExpired(maxRemainingValidity):
 			entry.decision.Allowed, entry.decision.Reason = false, ValidityUncertain
 		case isExpired:
 			expired, expiring = append(expired, entry), append(expiring, entry)

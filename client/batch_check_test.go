@@ -180,6 +180,27 @@ func TestBatchCheckEndsIfAnAllowExpiresDuringEachSlowCall(t *testing.T) {
 	})
 }
 
+// The grant may have expired when the first Explain returns, so a replica must decide again. It finds a renewal, or the expiry.
+func TestBatchCheckLetsAReplicaDecideAnAllowThatMayHaveExpired(t *testing.T) {
+	for _, expected := range []client.Reason{client.Allowed, client.Expired} {
+		runWithFakeTime(t, func(t *testing.T, cluster *fakeCluster) {
+			const responseDelay = 200 * time.Millisecond
+			var resultCount atomic.Int64
+			cluster.addReplica("a1").editResult = func(result *pb.CheckStreamResult) {
+				if resultCount.Add(1) <= 2 {
+					result.ExpiresAtUnixNanos = time.Now().Add(responseDelay / 2).UnixNano()
+				} else {
+					result.Reason = expected
+				}
+				time.Sleep(responseDelay)
+			}
+			decisions, err := cluster.newReadyClient().BatchCheck(t.Context(), []client.Query{aliceQuery})
+			testutil.RequireNoError(t, err)
+			testutil.RequireEqual(t, "reason", decisions[0].Reason, expected)
+		})
+	}
+}
+
 // 300 allows expire during each round of BatchCheck.
 func TestBatchCheckEndsInAnExpiryStorm(t *testing.T) {
 	const queryCount, expiryCountPerRound = 3000, 300

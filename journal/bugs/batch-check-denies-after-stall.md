@@ -12,5 +12,8 @@ An independent model tester of the promises found it in a history.
 - **Cost.** Up to three more rounds after stalls.
 - **Third fix.** If every call stalled, a denial was still early by the fastest one's duration. The client now denies by its own clock only if the result was at most 500 ms old at its receipt,
   and had at most 1 s of validity left. Otherwise it asks again, and fails with a retryable error at its timeout. A denial can thus be early by 500 ms, the default of `max_clock_uncertainty`.
-- **Test.** `TestBatchCheckAllowsAfterSlowExplains`, `TestBatchCheckAllowsIfOnlyItsFirstCallIsFast`, `TestStalledCallOfABatchUsesTheClockOfAFasterOne`, `TestBatchCheckFindsARenewalDuringAStalledResponse`,
+- **Fourth fix.** A replica now decides such an allow again, in up to two more rounds, while five rounds still fit before the deadline. That costs those round trips.
+  The client still denies by itself afterwards: if grants keep expiring less than a round trip apart, no round ends with every allow certain (`TestKnownIssueBatchCheckDeniesBeforeAReplicaWould`).
+- **Test.** `TestBatchCheckLetsAReplicaDecideAnAllowThatMayHaveExpired`,
+  `TestBatchCheckAllowsAfterSlowExplains`, `TestBatchCheckAllowsIfOnlyItsFirstCallIsFast`, `TestStalledCallOfABatchUsesTheClockOfAFasterOne`, `TestBatchCheckFindsARenewalDuringAStalledResponse`,
   `TestBatchCheckEndsIfAnAllowExpiresDuringEachSlowCall`, and `TestBatchCheckFailsRetryablyIfEveryCallStalls`.
