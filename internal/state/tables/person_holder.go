@@ -13,9 +13,13 @@ import (
 
 // Nothing in a certificate and a token shows whether one human holds both, so only an admin's statement tells them apart.
 
-// IsLinkedByAdmin reports whether an admin has linked two subjects of person since Format6.
+// IsLinkedByAdmin reports whether an admin may have linked two subjects of person.
+// A link from before Format6 has no mark, so during the migration that holds for every person with several subjects.
 func (t PersonTable) IsLinkedByAdmin(person *pb.Person) bool {
-	return person.PersonId != "" && t.view.HasRule(migration.CorrectedExternalIDsSeparate) &&
+	if person.PersonId == "" || !t.view.HasRule(migration.CorrectedExternalIDsSeparate) {
+		return false
+	}
+	return t.view.Summary.IsPersonMigrationDue() && len(ListPersonSubjects(person)) > 1 ||
 		t.view.getValue(newProvisioningKey(infixLinkedPerson, person.PersonId), &wire.StoredPersonReference{})
 }
 

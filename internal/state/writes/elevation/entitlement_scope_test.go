@@ -38,3 +38,17 @@ func TestIssuerEndsNoAccessOutsideItsScopesThroughANarrowedEntitlement(t *testin
 		f.ExpectWrite(test.caller, f.ParseWrite(`revoke_entitlement {entitlement: "db"}`), test.expected)
 	}
 }
+
+func TestIssuerEndsNoDelegationOutsideItsScopesByRemovingADelegate(t *testing.T) {
+	for resource, expected := range map[string]string{"db/payments": apierror.PermissionDenied, "db/orders/1": statetest.Succeeded} {
+		f := statetest.NewFixture(t)
+		f.RunWrite("admin", `add_role {subject: "bob" role: "issuer" scopes: "db/orders/**" max_ttl {seconds: 86400}}`)
+		entitlement := f.RunWrite("admin", `create_entitlement {entitlement {name: "db" resource: "db/**" actions: "read"
+			requesters {subjects: "alice"} delegates: "bot"}}`).Entitlement
+		parent := f.RunWrite("alice", `request_access {entitlement: "db" justification: "x"}`).Grant
+		f.RunWrite("alice", `delegate {parent_grant_id: %q subject: "bot" resource: %q actions: "read"}`, parent.GrantId, resource)
+		narrowing := f.NewUpdate(entitlement, func(updated *pb.Entitlement) { updated.Resource = "db/orders/**" })
+		entitlement = f.ExpectWrite("admin", narrowing, statetest.Succeeded).Entitlement
+		f.ExpectWrite("bob", f.NewUpdate(entitlement, func(updated *pb.Entitlement) { updated.Delegates = nil }), expected)
+	}
+}

@@ -76,6 +76,9 @@ func (o updateEntitlementOperation) ExecuteWrite(e *execution.Context) *apierror
 	if refusal != nil {
 		return refusal
 	}
+	if refusal := authorizeEndOfDelegations(e, previous, delegations); refusal != nil {
+		return refusal
+	}
 	for _, delegation := range delegations {
 		grants.RecordRevocation(e, delegation, delegateRemovalReason)
 	}

@@ -57,7 +57,7 @@ type personRepair struct {
 // HasBudget leaves most positions to the proposals of the entry.
 func (r personRepair) HasBudget() bool { return r.e.GetPosition() < model.MaxPosition/8 }
 
-// MigratePerson indexes person, and joins it with the SCIM users of which it has linked another letter case.
+// MigratePerson indexes person, marks a possible link, and joins it with the SCIM users of which it has linked another letter case.
 func (r personRepair) MigratePerson(person *pb.Person) {
 	e, people := r.e, r.e.GetPersonTable()
 	if person.PersonId == "" {
@@ -77,6 +77,9 @@ func (r personRepair) MigratePerson(person *pb.Person) {
 		person.DirectorySubjects = append(person.DirectorySubjects, user.Target)
 	}
 	putPerson(e, person, "")
+	if people.IsLinkedByAdmin(person) {
+		e.GetPersonWriter().MarkLinkedByAdmin(person)
+	}
 }
 
 func (r personRepair) canMerge(person, other *pb.Person) bool {
@@ -114,7 +117,7 @@ func wasNeverActive(e *execution.Context, user *pb.DirectoryEntry, history *wire
 
 // MigrateSuspension extends the suspension of subject to its letter cases, and an admin's also to its person and its tokens.
 func (r personRepair) MigrateSuspension(subject string) {
-	e, people := r.e, r.e.GetPersonWriter()
+	e, people := r.e, r.e.GetPersonTable()
 	if !e.Summary.Access.IsSuspended(subject) {
 		return
 	}
@@ -142,10 +145,16 @@ func (r personRepair) MigrateSuspension(subject string) {
 		}
 	}
 	if suspension := e.GetSuspension(subject); !suspension.ByProvisioner && len(suspension.UserIdDigests) == 0 {
-		people.SetRefusedUserIDs(subject, slices.DeleteFunc(people.ListSubjectDigests(subject), func(digest []byte) bool {
-			return people.IsDigestOfOtherPerson(person, digest)
-		}))
+		refuseOwnUserIDs(e, person, subject)
 	}
+}
+
+// refuseOwnUserIDs makes the suspension of subject, which is one of person, refuse the IDs of subject that no other person has.
+func refuseOwnUserIDs(e *execution.Context, person *pb.Person, subject string) {
+	people := e.GetPersonWriter()
+	people.SetRefusedUserIDs(subject, slices.DeleteFunc(people.ListSubjectDigests(subject), func(digest []byte) bool {
+		return people.IsDigestOfOtherPerson(person, digest)
+	}))
 }
 
 // offboardLinks suspends the linked subjects that the offboarding of subject has missed. user is empty if SCIM has deleted or renamed it.

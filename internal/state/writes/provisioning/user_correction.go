@@ -32,6 +32,7 @@ func (p *userPlan) listSeparatedSubjects(e *execution.Context) []string {
 }
 
 // separateCorrectedUser follows storePerson. It ends no suspension, and the token IDs of the users can still join them.
+// An admin's suspension of p.user stops refusing the tokens with the external ID that the other users keep.
 func (p *userPlan) separateCorrectedUser(e *execution.Context) {
 	if len(p.separatedSubjects) == 0 {
 		return
@@ -41,4 +42,9 @@ func (p *userPlan) separateCorrectedUser(e *execution.Context) {
 	e.AdvancePosition()
 	putPerson(e, own, newPersonID(e))
 	putPerson(e, others, "")
+	for _, subject := range own.DirectorySubjects {
+		if !e.GetSuspension(subject).ByProvisioner {
+			refuseOwnUserIDs(e, own, subject)
+		}
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"polaris.example/grantd/internal/base/testutil"
+	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/statetest"
 )
@@ -102,4 +103,41 @@ func TestActivationBeyondTheLimitMergesTheTwoOldest(t *testing.T) {
 		testutil.RequireEqual(f, "role count", len(f.Machine.GetSummary().Access.ListBindings("ann")), len(roles))
 		expectAuthentication(f, "ann", time.Hour, true)
 	})
+}
+
+// In each order, "u" and "v" create the two users, "l" links them, and "6" upgrades.
+func TestCorrectedExternalIDKeepsALinkFromFormat5(t *testing.T) {
+	for _, order := range []string{"luv6", "ulv6", "uvl6", "l6uv", "ul6v"} {
+		t.Run(order, func(t *testing.T) {
+			f := statetest.NewFixtureOfFormat(t, migration.Format5)
+			for _, step := range order {
+				map[rune]func(){
+					'u': func() { putActiveUser(f, "u", "100001", "ann", 0) },
+					'v': func() { putActiveUser(f, "v", "100001", "ann-admin", 0) },
+					'l': func() { f.RunWrite("admin", `link_subject {subject: "ann" other_subject: "ann-admin"}`) },
+					'6': func() { f.RaiseFormat(migration.Format6) },
+				}[step]()
+			}
+			putActiveUser(f, "v", "100002", "ann-admin", 1)
+			f.IssueGrant("ann-admin", time.Hour)
+			f.ExpectWrite("admin", f.NewSuspension("ann"), statetest.Succeeded)
+			expectAccess(f, "ann-admin", false)
+		})
+	}
+}
+
+func TestSuspensionRefusesOnlyTheCorrectedExternalID(t *testing.T) {
+	const correctedID = "00u22222bbbbbbbbbbbb"
+	for _, firstName := range []string{"bob", "robert"} {
+		f := statetest.NewFixture(t)
+		putActiveUser(f, "u", oktaID, "ann", 0)
+		putActiveUser(f, "v", oktaID, firstName, 0)
+		putActiveUser(f, "v", oktaID, "bob", 1)
+		f.ExpectWrite("admin", f.NewSuspension("bob"), statetest.Succeeded)
+		putActiveUser(f, "v", correctedID, "bob", 2)
+		f.ExpectWrite("admin", f.NewReinstatement("ann"), statetest.Succeeded)
+		f.RunWrite("admin", `create_entitlement {entitlement {name: "db" resource: "db" actions: "read" requesters {subjects: ["ann", "new"]}}}`)
+		f.ExpectWriteBy(newTokenCaller("ann", oktaID), f.NewRequest("db"), statetest.Succeeded)
+		f.ExpectWriteBy(newTokenCaller("new", correctedID), f.NewRequest("db"), apierror.Unauthenticated)
+	}
 }
