@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"polaris.example/grantd/client"
 )
@@ -97,13 +98,20 @@ func (s *checkedStream) SetTrailer(trailer metadata.MD) {
 	}
 }
 
-// SendMsg returns when the session ends, also while flow control blocks it.
-// After an error, message must not be changed: a send stays pending until the handler returns.
+// SendMsg returns when the session ends, also while flow control blocks it, unless message is for a codec other than protobuf.
 func (s *checkedStream) SendMsg(message any) error {
 	if err := s.repeatCheck(); err != nil {
 		return err
 	}
-	return s.transferInSession(s.ServerStream.SendMsg, message)
+	if original, canCopy := message.(proto.Message); canCopy {
+		// The send can still be pending when the handler changes its message.
+		return s.transferInSession(s.ServerStream.SendMsg, proto.Clone(original))
+	}
+	err := s.ServerStream.SendMsg(message)
+	if refusal := findRefusal(s.ctx); refusal != nil {
+		return refusal
+	}
+	return err
 }
 
 // RecvMsg checks after the message has arrived, because the wait for it is unbounded.

@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"polaris.example/grantd/client"
 	"polaris.example/grantd/client/middleware"
@@ -58,9 +59,12 @@ type blockedStream struct {
 	unblocked chan struct{}
 }
 
-func (s blockedStream) SendMsg(any) error {
+func (s blockedStream) SendMsg(message any) error {
 	s.checker.revokeAccess()
 	<-s.unblocked
+	if text := message.(*wrapperspb.StringValue).GetValue(); text != "secret" {
+		s.t.Errorf("the pending send has the text %q, which the handler has set after SendMsg returned", text)
+	}
 	return nil
 }
 
@@ -74,7 +78,10 @@ func TestRevokeInterruptsABlockedSend(t *testing.T) {
 		results := make(chan error, 1)
 		go func() {
 			results <- interceptCall(nil, stream, &grpc.StreamServerInfo{}, func(_ any, checked grpc.ServerStream) error {
-				return checked.SendMsg("secret")
+				message := wrapperspb.String("secret")
+				err := checked.SendMsg(message)
+				message.Value = "reused"
+				return err
 			})
 		}()
 		synctest.Wait()
@@ -156,5 +163,5 @@ func TestPanicInASendReachesTheHandler(t *testing.T) {
 	}()
 	// The stream below recordedStream is nil.
 	_ = interceptCall(nil, recordedStream{ctx: t.Context()}, &grpc.StreamServerInfo{},
-		func(_ any, stream grpc.ServerStream) error { return stream.SendMsg("") })
+		func(_ any, stream grpc.ServerStream) error { return stream.SendMsg(wrapperspb.String("")) })
 }

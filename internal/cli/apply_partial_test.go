@@ -106,6 +106,16 @@ func TestRemovedSetOfADenyRuleDoesNotBlockAFile(t *testing.T) {
 	}
 }
 
+func TestUnchangedEntitlementOutlastsTheDeletionOfItsApprovers(t *testing.T) {
+	f := newApplyFixture(t)
+	const content = fileHeader +
+		"entitlements: [{name: e, resource: a, actions: read, requesters: {subjects: u0}, required_approvals: 1, approvers: {stored_groups: o}}]"
+	f.runCommands("group create o")
+	f.applyFile(content, "")
+	f.runCommands("group delete o")
+	f.expectNoWrite(func() { f.expectCommand(2, content, "apply -", "group o was deleted") })
+}
+
 func TestOmittedApproverDoesNotMakeAnInvalidEntitlementValid(t *testing.T) {
 	f := newApplyFixture(t)
 	f.reuseSubject("lead")

@@ -167,6 +167,7 @@ func TestRevokeByHandOutlastsEveryLaterRun(t *testing.T) {
 		"two reasons": {
 			"grants: [" + grant + ", reason: a}, " + grant + ", reason: b}]", "grants: [" + grant + ", reason: a}, " + grant + ", reason: b}]",
 		},
+		"a second reason": {"grants: [" + grant + ", reason: a}]", "grants: [" + grant + ", reason: a}, " + grant + ", reason: b}]"},
 		"other ttl beside not_before": {
 			"grants: [" + grant + ", not_before: " + start + ", ttl: 30d}]", "grants: [" + grant + ", not_before: " + start + ", ttl: 14d}]",
 		},
@@ -176,6 +177,7 @@ func TestRevokeByHandOutlastsEveryLaterRun(t *testing.T) {
 			f.applyFile(fileHeader+files[0], "")
 			for _, id := range regexp.MustCompile(`g_\w+`).FindAllString(f.expectCommand(0, "", "list --resource a --json"), -1) {
 				f.runCommands("revoke " + id)
+				f.expectCommand(2, fileHeader+files[1], "apply -", "revoked by hand")
 			}
 			for range 3 {
 				f.expectCommand(2, fileHeader+files[1], "apply -", "revoked by hand")

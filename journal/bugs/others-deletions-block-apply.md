@@ -4,5 +4,5 @@ Found by a model that tested the fixes for version 0.6.0.
 
 - **Symptom.** The run wrote nothing, so removed subjects kept their access and the rule was not renewed.
 - **Cause.** The trial refused the reference.
-- **Fix.** The entitlement is updated without the group. The rule keeps its stored actions and is renewed. Both are reported, with the exit code 2.
-- **Test.** `TestDeletedGroupOfAnotherOwnerDoesNotBlockAFile`, `TestRemovedSetOfADenyRuleDoesNotBlockAFile`.
+- **Fix.** The entitlement is updated without the group. If it would lack requesters or approvers, it stays unless its other terms differ. The rule keeps its stored actions and is renewed. Both are reported, with the exit code 2.
+- **Test.** `TestDeletedGroupOfAnotherOwnerDoesNotBlockAFile`, `TestRemovedSetOfADenyRuleDoesNotBlockAFile`, `TestUnchangedEntitlementOutlastsTheDeletionOfItsApprovers`.

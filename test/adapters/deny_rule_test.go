@@ -94,6 +94,7 @@ func (f *fixture) requireDenyRulesReachObjects(s *apiServer) {
 			shop + "/pods/web/**", "delete",
 			[]string{"create --filename kubeconfig --raw /api/v1/namespaces/shop/pods/web/eviction"}, []string{proxyCommand + "pods/web/status"},
 		},
+		{shop + "/namespaces/shop", "get", []string{"delete --raw /api/v1/namespaces/shop?dryRun=All"}, []string{"get pods --namespace shop"}},
 		{shop + "/events/**", "get", []string{"get events.events.k8s.io --namespace shop"}, []string{"get events --namespace default"}},
 		{
 			shop + "/widgets.example.com/**", "delete",

@@ -195,7 +195,7 @@ func (f *fixture) testMiddleware(t *testing.T) {
 	harness.StartAgent(t, f.cluster, f.name, "c")
 	requireStatus("été", header, http.StatusOK)
 	f.grantStream(t, time.Hour)
-	stream := f.openStream(t)
+	stream := f.openStream(t, "reports")
 	harness.RequireNoError(t, f.cluster.Kill(t.Context(), f.name))
 	requireStatus("été", header, http.StatusServiceUnavailable)
 	requireBrokenStream(t, stream, "without the agent")

@@ -28,9 +28,9 @@ func (f *fixture) grantStream(t *testing.T, ttl time.Duration) *pb.Grant {
 }
 
 // openStream returns a response body that the service never ends by itself. It has a line about every 20 ms.
-func (f *fixture) openStream(t *testing.T) *bufio.Reader {
+func (f *fixture) openStream(t *testing.T, directory string) *bufio.Reader {
 	t.Helper()
-	request, err := http.NewRequestWithContext(harness.NewContext(t), http.MethodGet, f.baseURL+"/reports/stream", nil)
+	request, err := http.NewRequestWithContext(harness.NewContext(t), http.MethodGet, f.baseURL+"/"+directory+"/stream", nil)
 	harness.RequireNoError(t, err)
 	request.Header.Set("X-Subject", t.Name())
 	response, err := http.DefaultClient.Do(request)
@@ -53,7 +53,7 @@ func (f *fixture) testResponseEndsWithItsAccess(t *testing.T) {
 		harness.RequireNoError(t, err)
 	}
 	first := f.grantStream(t, time.Hour)
-	stream, second := f.openStream(t), f.grantStream(t, time.Hour)
+	stream, second := f.openStream(t, "reports"), f.grantStream(t, time.Hour)
 	revokeGrant(first)
 	for end := time.Now().Add(2 * time.Second); time.Now().Before(end); {
 		if _, err := stream.ReadString('\n'); err != nil {
@@ -64,8 +64,21 @@ func (f *fixture) testResponseEndsWithItsAccess(t *testing.T) {
 	requireBrokenStream(t, stream, "after the revoke")
 
 	first = f.grantStream(t, time.Hour)
-	stream = f.openStream(t)
+	stream = f.openStream(t, "reports")
 	f.grantStream(t, 2*time.Second)
 	revokeGrant(first)
 	requireBrokenStream(t, stream, "after the expiry")
+
+	if f.name == "java" { // Its servlet completes the asynchronous response after any failure.
+		first = f.grantStream(t, time.Hour)
+		stream = f.openStream(t, "async")
+		revokeGrant(first)
+		_, err := io.Copy(io.Discard, stream)
+		if errors.Is(err, context.DeadlineExceeded) {
+			t.Fatal("the asynchronous response has outlasted the revoke")
+		}
+		testutil.ExpectFailure(t, "looks complete", func() error {
+			return map[bool]error{true: errors.New("the truncated response looks complete")}[err == nil]
+		})
+	}
 }

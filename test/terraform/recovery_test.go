@@ -128,15 +128,18 @@ func TestShortMembershipOfANewHireIsNotRenewedAsTheLeavers(t *testing.T) {
 func TestPlanFailsBeforeItLiftsADenyRuleThatMovesToAnotherResource(t *testing.T) {
 	w := newServerWorkspace(t)
 	const format = `locals {; names = [%s];};resource "grantd_deny_rule" %q {; count = length(local.names); ` +
-		`name = local.names[count.index]; resource = local.names[count.index]; actions = ["read"]; ttl = "1d";};`
-	w.writeResources(format, `"first", "second", "third"`, "r")
+		`name = local.names[count.index]; resource = local.names[count.index]; actions = ["read"]; %s;};`
+	const allNames, ttl = `"first", "second", "third"`, `ttl = "1d"`
+	w.writeResources(format, allNames, "r", ttl)
 	w.applyConfiguration()
-	for address, names := range map[string]string{"r": `"second", "third"`, "renamed": `"first", "second", "third"`} {
-		w.writeResources(format, names, address)
-		w.runTofu(exitError, "apply -auto-approve", "already exists")
-		testutil.RequireEqual(t, "the last rule exists", strings.Contains(w.runCommand("deny-rule list"), "third"), true)
+	for address, names := range map[string]string{"r": `"second", "third"`, "renamed": allNames} {
+		for _, end := range []string{ttl, `expires_at = timeadd(timestamp(), "24h")`} {
+			w.writeResources(format, names, address, end)
+			w.runTofu(exitError, "apply -auto-approve", "already exists")
+			testutil.RequireEqual(t, "the last rule exists", strings.Contains(w.runCommand("deny-rule list"), "third"), true)
+		}
 	}
-	w.writeResources(format, `"first", "second", "third"`, "r")
+	w.writeResources(format, allNames, "r", ttl)
 	w.applyConfiguration()
 	w.runTofu(0, "apply -auto-approve -replace=grantd_deny_rule.r[0]", "1 added")
 }

@@ -1,40 +1,74 @@
 package scim
 
 import (
+	"bytes"
+	"context"
 	"io"
 	"net/http"
 
 	"golang.org/x/sync/semaphore"
 )
 
-// maxFreeBodyBytes exceeds the body of a user or of a deactivation, which thus never waits for a large group.
-const maxFreeBodyBytes = 8 << 10
+const (
+	// maxFreeBodyBytes exceeds the body of a user or of a deactivation, which thus never waits for a large group.
+	maxFreeBodyBytes = 8 << 10
+	// maxReceivedBytes bounds the larger bodies that have been received, or are arriving.
+	maxReceivedBytes = 16 * maxBodyBytes
+)
 
 var errBodyBudget = newError(http.StatusServiceUnavailable, "", "other large requests are in progress; repeat this one")
 
-// budgetedBody waits for its size in budget before it returns more than maxFreeBodyBytes.
-// A body's decoded form takes up to 60 times its size, and lives until the request ends.
+// bodyBudget bounds the bytes of the large bodies in progress. A decoded body takes up to 60 times its size until its request ends.
+type bodyBudget struct{ received, decoded *semaphore.Weighted }
+
+func newBodyBudget() bodyBudget {
+	return bodyBudget{received: semaphore.NewWeighted(maxReceivedBytes), decoded: semaphore.NewWeighted(maxBodyBytes)}
+}
+
+// budgetedBody receives a whole body before it waits for the right to decode it. A request that
+// waited with unread data would block the other requests of its HTTP/2 connection.
 type budgetedBody struct {
 	io.ReadCloser
-	request                 *http.Request
-	budget                  *semaphore.Weighted
-	readBytes, chargedBytes int64
+	ctx                         context.Context
+	budget                      bodyBudget
+	content                     *bytes.Buffer
+	receivedBytes, decodedBytes int64
 }
 
 func (b *budgetedBody) Read(buffer []byte) (int, error) {
-	if b.readBytes > maxFreeBodyBytes && b.chargedBytes == 0 {
-		byteCount := min(b.request.ContentLength, maxBodyBytes)
-		if byteCount < 0 {
-			byteCount = maxBodyBytes
+	if b.content == nil {
+		b.content = &bytes.Buffer{}
+		if err := b.receiveContent(); err != nil {
+			b.content.Reset()
+			return 0, err
 		}
-		if b.budget.Acquire(b.request.Context(), byteCount) != nil {
-			return 0, errBodyBudget
-		}
-		b.chargedBytes = byteCount
 	}
-	byteCount, err := b.ReadCloser.Read(buffer)
-	b.readBytes += int64(byteCount)
-	return byteCount, err
+	return b.content.Read(buffer)
 }
 
-func (b *budgetedBody) releaseBudget() { b.budget.Release(b.chargedBytes) }
+func (b *budgetedBody) receiveContent() error {
+	for byteCount := int64(maxFreeBodyBytes); byteCount == maxFreeBodyBytes; {
+		if b.content.Len() > 0 {
+			if !b.budget.received.TryAcquire(maxFreeBodyBytes) {
+				return errBodyBudget
+			}
+			b.receivedBytes += maxFreeBodyBytes
+		}
+		var err error
+		if byteCount, err = b.content.ReadFrom(io.LimitReader(b.ReadCloser, maxFreeBodyBytes)); err != nil {
+			return err
+		}
+	}
+	if b.receivedBytes > 0 {
+		if b.budget.decoded.Acquire(b.ctx, int64(b.content.Len())) != nil {
+			return errBodyBudget
+		}
+		b.decodedBytes = int64(b.content.Len())
+	}
+	return nil
+}
+
+func (b *budgetedBody) releaseBudget() {
+	b.budget.received.Release(b.receivedBytes)
+	b.budget.decoded.Release(b.decodedBytes)
+}

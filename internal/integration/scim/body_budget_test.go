@@ -22,13 +22,23 @@ func TestLargeBodiesTakeTurnsAndSmallOnesDoNotWait(t *testing.T) {
 		f.handler.ServeHTTP(recorder, request)
 		return recorder.Code
 	}
-	const second = `", "userName": "second"}`
-	end := delayedBody{strings.NewReader(`", "userName": "first"}`), sync.OnceFunc(func() {
+	newBody := func(name string) io.Reader { return strings.NewReader(padding + `", "userName": "` + name + `"}`) }
+	// The first call precedes the body, and the second follows its decoding.
+	hasRun := f.interceptCall(1, func() error {
 		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
 		defer cancel()
-		testutil.RequireEqual(t, "status beside the first body", sendUser(ctx, strings.NewReader(padding+second)), http.StatusServiceUnavailable)
+		waiting := newBody("second")
+		testutil.RequireEqual(t, "status beside the first body", sendUser(ctx, waiting), http.StatusServiceUnavailable)
+		testutil.RequireEqual(t, "unread bytes of the waiting body", waiting.(*strings.Reader).Len(), 0)
 		f.createResource("Users", `{"userName": "small"}`)
+		return nil
+	})
+	testutil.RequireEqual(t, "status of the first", sendUser(t.Context(), newBody("first")), http.StatusCreated)
+	testutil.RequireEqual(t, "the second was sent meanwhile", hasRun(), true)
+
+	// A body that is still arriving delays no other.
+	end := delayedBody{strings.NewReader(`", "userName": "slow"}`), sync.OnceFunc(func() {
+		testutil.RequireEqual(t, "status beside a slow body", sendUser(t.Context(), newBody("second")), http.StatusCreated)
 	})}
-	testutil.RequireEqual(t, "status of the first", sendUser(t.Context(), io.MultiReader(strings.NewReader(padding), end)), http.StatusCreated)
-	testutil.RequireEqual(t, "status after the first", sendUser(t.Context(), strings.NewReader(padding+second)), http.StatusCreated)
+	testutil.RequireEqual(t, "status of the slow one", sendUser(t.Context(), io.MultiReader(strings.NewReader(padding), end)), http.StatusCreated)
 }

@@ -15,7 +15,6 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/text/encoding/unicode"
 	"google.golang.org/grpc"
 
@@ -62,9 +61,8 @@ type handler struct {
 	// tokenHashes has digests, so the duration of a lookup reveals nothing of a token.
 	tokenHashes map[[sha256.Size]byte]bool
 	// endpoints has lowercase paths below Path. In them, "*" stands for an ID.
-	endpoints map[string]endpoint
-	// bodyBudget bounds the bytes of the large bodies in progress.
-	bodyBudget *semaphore.Weighted
+	endpoints  map[string]endpoint
+	bodyBudget bodyBudget
 }
 
 // NewHandler returns the handler for the paths under Path. connect returns a connection to the API for a caller.
@@ -72,7 +70,7 @@ func NewHandler(connect func(*wire.Caller) grpc.ClientConnInterface, options Opt
 	if len(options.Tokens) == 0 {
 		return nil, errors.New("there is no token; create one with `openssl rand -hex 32`")
 	}
-	h := &handler{tokenHashes: map[[sha256.Size]byte]bool{}, bodyBudget: semaphore.NewWeighted(maxBodyBytes)}
+	h := &handler{tokenHashes: map[[sha256.Size]byte]bool{}, bodyBudget: newBodyBudget()}
 	for _, token := range options.Tokens {
 		if len(token) < minTokenBytes {
 			return nil, fmt.Errorf("a token has %d characters, expected at least %d", len(token), minTokenBytes)
@@ -100,7 +98,7 @@ func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	ctx, cancel := context.WithTimeout(request.Context(), RequestTimeout)
 	defer cancel()
 	request = request.WithContext(ctx)
-	body := &budgetedBody{ReadCloser: http.MaxBytesReader(writer, request.Body, maxBodyBytes), request: request, budget: h.bodyBudget}
+	body := &budgetedBody{ReadCloser: http.MaxBytesReader(writer, request.Body, maxBodyBytes), ctx: ctx, budget: h.bodyBudget}
 	defer body.releaseBudget()
 	request.Body = body
 	result, err := h.routeRequest(writer.Header(), request)

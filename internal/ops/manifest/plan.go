@@ -85,8 +85,8 @@ type planner struct {
 	// withheldRecordIDs has the revoked records whose items stay omitted.
 	withheldRecordIDs  map[string]bool
 	entitlementUpdates []entitlementUpdate
-	// revokedMarkers caches hasRevokedMarker.
-	revokedMarkers map[revokedMarkerFilter]bool
+	// revokedItemsByDigest caches listRevokedItems.
+	revokedItemsByDigest map[string][]revokedItem
 	// deniedSets caches isNamedByDenyRule.
 	deniedSets map[string]bool
 	// needsEntitlementsFirst is true if an update of an entitlement must precede the new members of its groups.

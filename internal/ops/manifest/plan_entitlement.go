@@ -66,7 +66,15 @@ func (p *planner) revokeOutdatedEntitlement(item Item, records []Record) {
 	if len(records) == 0 {
 		return
 	}
-	differences := p.compareNamedItem(item, records[0])
+	// The omission of a deleted group from item is no change of its terms.
+	present := records[0]
+	present.Spec = proto.Clone(present.Spec)
+	for _, principals := range listPrincipals(present.Spec) {
+		if principals != nil {
+			principals.StoredGroups = slices.DeleteFunc(principals.StoredGroups, deletedGroupFilter{p}.isDeletedGroup)
+		}
+	}
+	differences := p.compareNamedItem(item, present)
 	if slices.ContainsFunc(differences, func(difference Difference) bool { return difference.Field != "description" }) {
 		p.planDeletions(records)
 		p.Changes[len(p.Changes)-1].Differences = differences

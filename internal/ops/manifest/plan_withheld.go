@@ -113,21 +113,31 @@ func (p revocationFinder) inheritsRevocations(item Item) bool {
 	return p.TakeOwnership && !slices.ContainsFunc(records, func(record Record) bool { return record.hasSameContent(item) })
 }
 
-// revokedMarkerFilter selects the revoked markers of the items with one digest. An empty owner or reasonDigest matches every one.
-type revokedMarkerFilter struct{ owner, itemDigest, reasonDigest string }
+// revokedItem is the owner and the reason's digest of one revoked marker.
+type revokedItem struct{ owner, reasonDigest string }
 
-// hasRevokedMarker takes a filter in which either owner or reasonDigest is empty.
-func (p revocationFinder) hasRevokedMarker(filter revokedMarkerFilter) bool {
-	if p.revokedMarkers == nil {
-		p.revokedMarkers = map[revokedMarkerFilter]bool{}
+// listRevokedItems returns the markers of all owners for the items with itemDigest.
+func (p revocationFinder) listRevokedItems(itemDigest string) []revokedItem {
+	if p.revokedItemsByDigest == nil {
+		p.revokedItemsByDigest = map[string][]revokedItem{}
 		for key := range p.state.ownersByKey {
 			if parts := strings.Fields(key); strings.HasPrefix(key, markerKeyPrefix) && len(parts) == 5 && parts[2] == revokedMarker {
-				p.revokedMarkers[revokedMarkerFilter{owner: parts[1], itemDigest: parts[3]}] = true
-				p.revokedMarkers[revokedMarkerFilter{itemDigest: parts[3], reasonDigest: parts[4]}] = true
+				p.revokedItemsByDigest[parts[3]] = append(p.revokedItemsByDigest[parts[3]], revokedItem{parts[1], parts[4]})
 			}
 		}
 	}
-	return p.revokedMarkers[filter]
+	return p.revokedItemsByDigest[itemDigest]
+}
+
+func hashReason(item Item) string { return hashValues(flattenSpec(item.Spec)["reason"]) }
+
+// hasChangedReason reports whether the owner has a marker for item whose reason the file no longer declares.
+func (p revocationFinder) hasChangedReason(item Item, itemDigest string) bool {
+	return slices.ContainsFunc(p.listRevokedItems(itemDigest), func(revoked revokedItem) bool {
+		return revoked.owner == p.Owner && !slices.ContainsFunc(p.itemsByKey[item.GetKey()], func(declared Item) bool {
+			return declared.hasSameContent(item) && hashReason(declared) == revoked.reasonDigest
+		})
+	})
 }
 
 // isRevokedByHand reports whether anything but a plan has revoked the last record of item, and item has not changed since.
@@ -138,13 +148,12 @@ func (p revocationFinder) isRevokedByHand(item Item) bool {
 	}
 	content, values := getGrantContent(item), flattenSpec(item.Spec)
 	// A ttl is omitted, because a new default_ttl is no decision about this item.
-	itemDigest, reasonDigest := hashValues(content, values["not_before"], values["expires_at"]), hashValues(values["reason"])
+	itemDigest, reasonDigest := hashValues(content, values["not_before"], values["expires_at"]), hashReason(item)
 	key := newMarkerKey(p.Owner, revokedMarker, itemDigest+" "+reasonDigest)
 	record, isRevoked := p.findRevokedRecord(item, content)
-	isRevoked = isRevoked ||
-		p.inheritsRevocations(item) && p.hasRevokedMarker(revokedMarkerFilter{itemDigest: itemDigest, reasonDigest: reasonDigest})
-	// A marker with only another reason shows that the item has changed.
-	if p.state.ownersByKey[key] == "" && (!isRevoked || p.hasRevokedMarker(revokedMarkerFilter{owner: p.Owner, itemDigest: itemDigest})) {
+	isRevoked = isRevoked || p.inheritsRevocations(item) &&
+		slices.ContainsFunc(p.listRevokedItems(itemDigest), func(revoked revokedItem) bool { return revoked.reasonDigest == reasonDigest })
+	if p.state.ownersByKey[key] == "" && (!isRevoked || p.hasChangedReason(item, itemDigest)) {
 		return false
 	}
 	p.markers[key], p.withheldRecordIDs[record.ID] = revokedMarker, true

@@ -11,7 +11,10 @@ Message = MutableMapping[str, Any]
 Receive = Callable[[], Awaitable[Message]]
 Send = Callable[[Message], Awaitable[None]]
 App = Callable[[Scope, Receive, Send], Awaitable[None]]
+# Takes the function to call at the end of the access, and returns one that stops the checks.
+StartSession = Callable[[Callable[[GrantdError | None], None]], Callable[[], None]]
 
+MAX_CHUNK_BYTES = 256 << 10
 POLICY_VIOLATION_CODE, TRY_AGAIN_LATER_CODE = 1008, 1013
 logger = logging.getLogger("grantd")
 
@@ -38,19 +41,15 @@ class GuardedResponse:
         self._first_message_type: str | None = None
         self._end_status: HTTPStatus | None = None
 
-    async def run_app(self, app: App, wait_for_end: Callable[[], Awaitable[GrantdError | None]]) -> None:
-        """Cancels app and refuses the request when wait_for_end returns, unless the response is complete by then."""
+    async def run_app(self, app: App, start_session: StartSession) -> None:
+        """Cancels app and refuses the request when the session ends, unless the response is complete by then."""
         timeout = asyncio.timeout(None)
 
-        async def watch_access() -> None:
-            try:
-                self._end_status = get_status(await wait_for_end())
-            except Exception:
-                logger.exception("the access of a request cannot be checked again")
-                self._end_status = HTTPStatus.SERVICE_UNAVAILABLE
+        def end_request(refusal: GrantdError | None) -> None:
+            self._end_status = get_status(refusal)
             timeout.reschedule(0)
 
-        self._watcher = asyncio.create_task(watch_access())
+        self._stop_session = start_session(end_request)
         try:
             async with timeout:
                 await app(self._scope, self._receive_message, self._send_message)
@@ -58,7 +57,7 @@ class GuardedResponse:
             if self._end_status is None:
                 raise
         finally:
-            self._watcher.cancel()
+            self._stop_session()
         if self._end_status is not None:
             await self.refuse_request(self._end_status)
 
@@ -85,13 +84,19 @@ class GuardedResponse:
         message = await self._receive()
         self._raise_if_ended()
         if message["type"] == "websocket.disconnect":
-            self._watcher.cancel()
+            self._stop_session()
         return message
 
     async def _send_message(self, message: Message) -> None:
+        # A server buffers a whole message, and a slow client could read it long after a revoke.
+        if message["type"] == "http.response.body" and len(body := message.get("body", b"")) > MAX_CHUNK_BYTES:
+            for start in range(0, len(body), MAX_CHUNK_BYTES):
+                has_more = message.get("more_body", False) or start + MAX_CHUNK_BYTES < len(body)
+                await self._send_message({**message, "body": body[start : start + MAX_CHUNK_BYTES], "more_body": has_more})
+            return
         self._raise_if_ended()
         self._first_message_type = self._first_message_type or message["type"]
         if is_last_message(message):
             # Background tasks that follow the response are not canceled.
-            self._watcher.cancel()
+            self._stop_session()
         await self._send(message)

@@ -1,45 +1,91 @@
 import asyncio
+import logging
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime
 
-from grantd._errors import DeniedError, GrantdError, UnavailableError
-from grantd.messages import CheckResponse
+from grantd._client import Client
+from grantd._errors import DeniedError, GrantdError, RefusedError
+from grantd.messages import CheckRequest, CheckResponse
 
-CHECK_INTERVAL_SECONDS = 0.5
-RETRY_SECONDS = 0.1
+TICK_SECONDS = 0.25
+# An allow is checked again at the first tick after this age, and so about every 500 ms.
+MAX_ALLOW_AGE_SECONDS = 0.35
 # How long an allow holds while grantd cannot decide.
 GRACE_SECONDS = 5.0
 # How long after an expiry another grant can still be found to allow. A decision interval is up to 0.5 s wide.
 TAKEOVER_SECONDS = 0.75
+# A session ends without a denial only after so many ticks without an allow. The time that a blocked event loop has lost does not suffice.
+MAX_MISSED_TICK_COUNT = 3
+MAX_BATCH_CHECK_COUNT = 1000
+
+logger = logging.getLogger("grantd")
+Outcome = CheckResponse | GrantdError
 
 
-def get_allow_seconds(decision: CheckResponse) -> float:
-    """Returns how long after its check an allow holds without another check."""
-    remaining = datetime.fromisoformat(str(decision["expires_at"])) - datetime.fromisoformat(str(decision["interval"]["latest"]))
-    return min(GRACE_SECONDS, remaining.total_seconds() + TAKEOVER_SECONDS)
+class Session:
+    """The access of one request. on_end gets the last refusal, or None if no check was answered."""
+
+    def __init__(self, check: CheckRequest, on_end: Callable[[GrantdError | None], None]) -> None:
+        self.check, self.on_end = check, on_end
+
+    def accept_allow(self, decision: CheckResponse, sent_at: float) -> None:
+        """sent_at is the value of time.monotonic before the check that gave decision."""
+        remaining = datetime.fromisoformat(str(decision["expires_at"])) - datetime.fromisoformat(str(decision["interval"]["latest"]))
+        self.deadline = sent_at + min(GRACE_SECONDS, remaining.total_seconds() + TAKEOVER_SECONDS)
+        self.sent_at, self.missed_tick_count = sent_at, 0
+        self.refusal: GrantdError | None = None
 
 
-async def wait_for_end(
-    require_access: Callable[[], Awaitable[CheckResponse]], decision: CheckResponse, sent_at: float
-) -> GrantdError | None:
-    """Repeats the check that gave decision, and returns its refusal, or None if the last allow runs out without one.
+class SessionPoller:
+    """Repeats the checks of all sessions of one event loop, in batches."""
 
-    sent_at is the value of time.monotonic before that check.
-    """
-    deadline, next_check_at = sent_at + get_allow_seconds(decision), sent_at + CHECK_INTERVAL_SECONDS
-    refusal: GrantdError | None = None
-    while True:
+    def __init__(self, client: Client, executor: ThreadPoolExecutor) -> None:
+        self._client, self._executor = client, executor
+        self.sessions: set[Session] = set()
+
+    async def poll_sessions(self) -> None:
+        """Returns once no session remains."""
+        batch: asyncio.Task[None] | None = None
+        while self.sessions:
+            await asyncio.sleep(TICK_SECONDS)
+            now = time.monotonic()
+            due_sessions = [session for session in self.sessions if now - session.sent_at >= MAX_ALLOW_AGE_SECONDS]
+            for session in due_sessions:
+                session.missed_tick_count += 1
+                if now >= session.deadline and session.missed_tick_count > MAX_MISSED_TICK_COUNT:
+                    self._end_session(session)
+            if due_sessions and (batch is None or batch.done()):
+                batch = asyncio.create_task(self._repeat_checks(due_sessions, now))
+
+    def _end_session(self, session: Session) -> None:
+        if session in self.sessions:
+            self.sessions.remove(session)
+            session.on_end(session.refusal)
+
+    async def _repeat_checks(self, sessions: list[Session], sent_at: float) -> None:
         try:
-            async with asyncio.timeout(deadline - time.monotonic()):
-                await asyncio.sleep(next_check_at - time.monotonic())
-                sent_at = time.monotonic()
-                decision = await require_access()
-        except TimeoutError:
-            return refusal
-        except GrantdError as error:
-            if not isinstance(error, UnavailableError) and not (isinstance(error, DeniedError) and error.reason == "VALIDITY_UNCERTAIN"):
-                return error
-            refusal, next_check_at = error, time.monotonic() + RETRY_SECONDS
-        else:
-            refusal, deadline, next_check_at = None, sent_at + get_allow_seconds(decision), sent_at + CHECK_INTERVAL_SECONDS
+            checks = [session.check for session in sessions]
+            outcomes = await asyncio.wrap_future(self._executor.submit(self._send_checks, checks))
+        except Exception:
+            logger.exception("the access of %d requests cannot be checked again", len(sessions))
+            return
+        for session, outcome in zip(sessions, outcomes, strict=True):
+            if not isinstance(outcome, GrantdError) and outcome["allowed"] is True:
+                session.accept_allow(outcome, sent_at)
+                continue
+            session.refusal = refusal = outcome if isinstance(outcome, GrantdError) else DeniedError(outcome)
+            if isinstance(refusal, DeniedError | RefusedError) and refusal.reason != "VALIDITY_UNCERTAIN":
+                self._end_session(session)
+
+    def _send_checks(self, checks: list[CheckRequest]) -> Sequence[Outcome]:
+        """Splits a batch that is too large or is refused, so that a refusal concerns only its own check."""
+        if len(checks) <= MAX_BATCH_CHECK_COUNT:
+            try:
+                return self._client.batch_check(checks=checks)["results"]
+            except GrantdError as error:
+                if len(checks) == 1 or not isinstance(error, RefusedError):
+                    return [error] * len(checks)
+        middle = len(checks) // 2
+        return [*self._send_checks(checks[:middle]), *self._send_checks(checks[middle:])]

@@ -9,7 +9,7 @@ from http import HTTPStatus
 
 from grantd import Client, GrantdError
 from grantd._asgi_response import App, GuardedResponse, Receive, Scope, Send, get_status
-from grantd._session import wait_for_end
+from grantd._session import Session, SessionPoller
 from grantd.messages import CheckRequest, CheckResponse
 
 __all__ = ["GrantdMiddleware", "Scope"]
@@ -35,6 +35,8 @@ class GrantdMiddleware:
             raise TypeError(f"public_paths is the string {public_paths!r}, expected a collection of paths")
         self._app, self._client, self._get_check, self._public_paths = app, client, get_check, frozenset(public_paths)
         self._executor = ThreadPoolExecutor(MAX_CONCURRENT_CHECK_COUNT, "grantd")
+        self._poll_executor = ThreadPoolExecutor(thread_name_prefix="grantd-sessions")
+        self._pollers_by_loop: dict[asyncio.AbstractEventLoop, tuple[SessionPoller, asyncio.Task[None]]] = {}
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
         if scope["type"] == "lifespan" or self._is_public(scope):
@@ -51,7 +53,20 @@ class GrantdMiddleware:
         except (GrantdError, TimeoutError) as error:
             await response.refuse_request(get_status(error))
             return
-        await response.run_app(self._app, partial(wait_for_end, partial(self._require_access, check), decision, sent_at))
+        await response.run_app(self._app, partial(self._start_session, check, decision, sent_at))
+
+    def _start_session(
+        self, check: CheckRequest, decision: CheckResponse, sent_at: float, on_end: Callable[[GrantdError | None], None]
+    ) -> Callable[[], None]:
+        session, loop = Session(check, on_end), asyncio.get_running_loop()
+        session.accept_allow(decision, sent_at)
+        poller, task = self._pollers_by_loop.get(loop, (None, None))
+        if poller is None or task is None or task.done():
+            self._pollers_by_loop = {other: entry for other, entry in list(self._pollers_by_loop.items()) if not other.is_closed()}
+            poller = SessionPoller(self._client, self._poll_executor)
+            self._pollers_by_loop[loop] = poller, loop.create_task(poller.poll_sessions())
+        poller.sessions.add(session)
+        return partial(poller.sessions.discard, session)
 
     def _is_public(self, scope: Scope) -> bool:
         path, root_path = scope["path"], scope.get("root_path", "").rstrip("/")

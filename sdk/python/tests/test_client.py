@@ -6,11 +6,12 @@ import pickle
 import socket
 import tempfile
 import threading
+import time
 import unittest
 from collections.abc import MutableMapping
 from datetime import UTC, datetime, timedelta
 from typing import Any
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, patch
 
 import grantd
 from grantd.asgi import GrantdMiddleware, Scope
@@ -108,6 +109,36 @@ class ClientTest(unittest.TestCase):
     def test_revoke_leaves_work_after_the_response(self) -> None:
         self.assertEqual(len(self.run_revoked_app("http", {"type": "http.response.body"}, wait_seconds=1.5)), 1)
         self.assertTrue(self.has_app_finished)
+
+    def test_blocked_event_loop_ends_no_request_and_checks_share_a_call(self) -> None:
+        request_count, finished_scopes = 50, list[Scope]()
+        barrier = asyncio.Barrier(request_count)
+
+        async def app(scope: Scope, *_: Any) -> None:
+            if await barrier.wait() == 0:
+                time.sleep(5.5)  # noqa: ASYNC251
+            await asyncio.sleep(1)
+            finished_scopes.append(scope)
+
+        async def send_requests() -> None:
+            middleware = GrantdMiddleware(app, self.client, lambda _: ALLOWED_CHECK)
+            await asyncio.gather(*(middleware({"type": "http", "path": "/"}, AsyncMock(), AsyncMock()) for _ in range(request_count)))
+
+        with patch.object(self.client, "batch_check", wraps=self.client.batch_check) as batch_check:
+            asyncio.run(send_requests())
+        self.assertEqual(len(finished_scopes), request_count)
+        self.assertEqual(max(len(call.kwargs["checks"]) for call in batch_check.call_args_list), request_count)
+
+    def test_large_body_is_sent_in_parts(self) -> None:
+        body, send = os.urandom(1 << 20), AsyncMock()
+
+        async def app(_: Scope, __: Any, send: Any) -> None:
+            await send({"type": "http.response.body", "body": body})
+
+        asyncio.run(GrantdMiddleware(app, self.client, lambda _: ALLOWED_CHECK)({"type": "http", "path": "/"}, AsyncMock(), send))
+        messages = [call.args[0] for call in send.await_args_list]
+        self.assertEqual(b"".join(message["body"] for message in messages), body)
+        self.assertEqual([message["more_body"] for message in messages], [True, True, True, False])
 
     def test_write_is_not_sent_on_a_closed_connection(self) -> None:
         address = self.enterContext(tempfile.TemporaryDirectory()) + "/s"

@@ -2,7 +2,7 @@ import type { ServerResponse } from "node:http";
 import type { Client } from "./client.js";
 import { DeniedError, GrantdError } from "./errors.js";
 import type { CheckRequest, CheckResponse } from "./messages.js";
-import { Session } from "./session.js";
+import { Session, SessionPoller } from "./session.js";
 
 /** The part of Express's Response that the middleware uses, so that the package does not depend on Express. */
 interface ExpressResponse extends Pick<ServerResponse, "headersSent" | "writableFinished" | "req"> {
@@ -37,20 +37,28 @@ function abortResponse({ req: { socket, httpVersion } }: ExpressResponse): void 
   }
 }
 
-function guardResponse(response: ExpressResponse, client: Client, check: CheckRequest, decision: CheckResponse, sentAt: number): void {
+function guardResponse(
+  response: ExpressResponse,
+  poller: SessionPoller,
+  check: CheckRequest,
+  decision: CheckResponse,
+  sentAt: number,
+): void {
   const { socket } = response.req;
   if (response.writableFinished || socket.destroyed) {
     return;
   }
-  const session = new Session(client, check, () => abortResponse(response));
+  const session = new Session(check, () => abortResponse(response));
   const stopChecks = () => {
-    session.stopChecks();
-    socket.off("close", stopChecks);
+    poller.removeSession(session);
+    socket.off?.("close", stopChecks);
   };
   // The response of a pipelined request or of a WebSocket has no socket of its own, and is not closed with the request's.
-  socket.once("close", stopChecks);
+  // An adapter without a server, such as one for serverless functions, can have a socket without events.
+  socket.once?.("close", stopChecks);
   response.once("close", stopChecks);
   session.acceptAllow(decision, sentAt);
+  poller.addSession(session);
 }
 
 /**
@@ -62,6 +70,7 @@ export function createMiddleware<Request>(
   client: Client,
   getCheck: (request: Request) => CheckRequest | undefined | Promise<CheckRequest | undefined>,
 ) {
+  const poller = new SessionPoller(client);
   return async <Response extends ExpressResponse>(request: Request, response: Response, next: (error?: unknown) => void): Promise<void> => {
     try {
       const check = await getCheck(request);
@@ -72,7 +81,7 @@ export function createMiddleware<Request>(
       const sentAt = performance.now();
       const decision = await client.requireAccess(check);
       response.locals.grantdDecision = decision;
-      guardResponse(response, client, check, decision, sentAt);
+      guardResponse(response, poller, check, decision, sentAt);
     } catch (error) {
       if (error instanceof GrantdError) {
         refuseRequest(response, getStatus(error));

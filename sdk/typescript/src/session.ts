@@ -1,66 +1,106 @@
 import type { Client } from "./client.js";
-import { DeniedError, UnavailableError } from "./errors.js";
+import { RefusedError } from "./errors.js";
 import type { CheckRequest, CheckResponse } from "./messages.js";
 
-const checkIntervalMs = 500;
-const retryDelayMs = 100;
+const tickMs = 250;
+/** An allow is checked again at the first tick after this age, and so about every 500 ms. */
+const maxAllowAgeMs = 350;
 /** How long an allow holds while grantd cannot decide. */
 const gracePeriodMs = 5_000;
 /** How long after an expiry another grant can still be found to allow. A decision interval is up to 500 ms wide. */
 const takeoverMs = 750;
+/** A session ends without a denial only after so many ticks without an allow. The time that a blocked event loop has lost does not suffice. */
+const maxMissedTickCount = 3;
+const maxBatchCheckCount = 1_000;
 
-/** Repeats a check that has allowed, and calls onEnd once if it denies or the last allow runs out. */
+/** The access of one request. The times are values of performance.now. */
 export class Session {
-  #checkTimer: NodeJS.Timeout | undefined;
-  #endTimer: NodeJS.Timeout | undefined;
-  #isStopped = false;
+  sentAt = 0;
+  deadline = 0;
+  missedTickCount = 0;
 
   constructor(
-    readonly client: Client,
     readonly check: CheckRequest,
     readonly onEnd: () => void,
   ) {}
 
-  /** sentAt is the value of performance.now before the check that gave decision. */
+  /** sentAt precedes the check that gave decision. */
   acceptAllow(decision: CheckResponse, sentAt: number): void {
     const remainingMs = Date.parse(String(decision.expires_at)) - Date.parse(String(decision.interval?.latest));
-    const ageMs = performance.now() - sentAt;
-    clearTimeout(this.#endTimer);
-    if (!this.#isStopped) {
-      this.#endTimer = setTimeout(() => this.#endSession(), Math.max(Math.min(gracePeriodMs, remainingMs + takeoverMs) - ageMs, 0));
+    this.deadline = sentAt + Math.min(gracePeriodMs, remainingMs + takeoverMs);
+    this.sentAt = sentAt;
+    this.missedTickCount = 0;
+  }
+}
+
+/** Repeats the checks of sessions in batches, and ends each that is denied or whose last allow has run out. */
+export class SessionPoller {
+  readonly #sessions = new Set<Session>();
+  #timer: NodeJS.Timeout | undefined;
+  #isChecking = false;
+
+  constructor(readonly client: Client) {}
+
+  addSession(session: Session): void {
+    this.#sessions.add(session);
+    this.#timer ??= setInterval(() => this.#pollSessions(), tickMs).unref();
+  }
+
+  removeSession(session: Session): void {
+    this.#sessions.delete(session);
+  }
+
+  #endSession(session: Session): void {
+    if (this.#sessions.delete(session)) {
+      session.onEnd();
     }
-    this.#scheduleCheck(checkIntervalMs - ageMs);
   }
 
-  stopChecks(): void {
-    this.#isStopped = true;
-    clearTimeout(this.#checkTimer);
-    clearTimeout(this.#endTimer);
-  }
-
-  #scheduleCheck(delayMs: number): void {
-    if (!this.#isStopped) {
-      this.#checkTimer = setTimeout(() => this.#repeatCheck(), Math.max(delayMs, 0));
+  async #pollSessions(): Promise<void> {
+    if (this.#sessions.size === 0) {
+      clearInterval(this.#timer);
+      this.#timer = undefined;
     }
-  }
-
-  async #repeatCheck(): Promise<void> {
-    const sentAt = performance.now();
-    try {
-      this.acceptAllow(await this.client.requireAccess(this.check), sentAt);
-    } catch (error) {
-      if (error instanceof UnavailableError || (error instanceof DeniedError && error.reason === "VALIDITY_UNCERTAIN")) {
-        this.#scheduleCheck(retryDelayMs);
-      } else {
-        this.#endSession();
+    const now = performance.now();
+    const dueSessions = [...this.#sessions].filter((session) => now - session.sentAt >= maxAllowAgeMs);
+    for (const session of dueSessions) {
+      if (++session.missedTickCount > maxMissedTickCount && now >= session.deadline) {
+        this.#endSession(session);
       }
     }
+    if (dueSessions.length > 0 && !this.#isChecking) {
+      this.#isChecking = true;
+      await this.#repeatChecks(dueSessions);
+      this.#isChecking = false;
+    }
   }
 
-  #endSession(): void {
-    if (!this.#isStopped) {
-      this.stopChecks();
-      this.onEnd();
+  /** Splits a batch that is too large or is refused, so that a refusal concerns only its own check. It does not reject. */
+  async #repeatChecks(sessions: Session[]): Promise<void> {
+    if (sessions.length <= maxBatchCheckCount) {
+      try {
+        const sentAt = performance.now();
+        const { results } = await this.client.batchCheck({ checks: sessions.map((session) => session.check) });
+        for (const [index, session] of sessions.entries()) {
+          const decision = results[index];
+          if (decision?.allowed === true) {
+            session.acceptAllow(decision, sentAt);
+          } else if (decision?.reason !== "VALIDITY_UNCERTAIN") {
+            this.#endSession(session);
+          }
+        }
+        return;
+      } catch (error) {
+        if (!(error instanceof RefusedError)) {
+          return;
+        }
+      }
+    }
+    const middle = sessions.length >> 1;
+    if (middle === 0) {
+      this.#endSession(sessions[0] as Session);
+    } else {
+      await Promise.all([this.#repeatChecks(sessions.slice(0, middle)), this.#repeatChecks(sessions.slice(middle))]);
     }
   }
 }

@@ -37,3 +37,20 @@ test("a refusal after another middleware's response does not reject", async (con
   assert.deepEqual(await Promise.all(results), [undefined, undefined]);
   client.close();
 });
+
+test("a blocked event loop ends no request", async (context) => {
+  const client = new Client(process.env.GRANTD_TEST_URL ?? "", { checkTimeoutMs: 60_000 });
+  const check = { subject: "user:blocked", action: "read", resource: "blocked" };
+  await client.grant({ subject: check.subject, actions: [check.action], resource: check.resource, ttl: "3600s" });
+  const requireReader = createMiddleware(client, () => check);
+  const app = express().use(requireReader, (_request, response) => {
+    Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 5_500);
+    setTimeout(() => response.send("complete"), 1_000);
+  });
+  const server = app.listen(0, "127.0.0.1");
+  context.after(() => server.close().closeAllConnections());
+  await once(server, "listening");
+  const response = await fetch(`http://127.0.0.1:${(server.address() as AddressInfo).port}`);
+  assert.equal(await response.text(), "complete");
+  client.close();
+});

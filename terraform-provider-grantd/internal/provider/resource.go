@@ -189,7 +189,14 @@ func (r *itemResource) ModifyPlan(ctx context.Context, request resource.ModifyPl
 	// The second plan of a replacement has no prior state, but the memory of the first.
 	memory := loadMemory(ctx, request.Private, prior)
 	isNewRule := r.kind == manifest.DenyRule && memory.GrantLabel == ""
-	if prior.IsNull() && (r.kind != manifest.ActionSet && !isNewRule || r.client == nil) || !declaration.IsFullyKnown() || request.Plan.Raw.Equal(prior) {
+	if prior.IsNull() && (r.kind != manifest.ActionSet && !isNewRule || r.client == nil) || request.Plan.Raw.Equal(prior) {
+		return
+	}
+	if !declaration.IsFullyKnown() {
+		if r.kind == manifest.DenyRule && copyAttributes(declaration)["name"].IsKnown() && r.client != nil {
+			c, _ := r.compareItem(ctx, declaration, prior, memory) // The apply reports any other error, once all values are known.
+			r.reportError(&response.Diagnostics, "plan", c.checkRuleIsFree())
+		}
 		return
 	}
 	c, err := r.compareItem(ctx, declaration, prior, memory)

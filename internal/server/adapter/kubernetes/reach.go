@@ -60,9 +60,7 @@ func mapReach(root string, attributes *resourceAttributes) (reach model.Reach) {
 		// The name is in the request's body, which a review lacks.
 		reach.Resources = []string{mapResource(root, attributes) + "/" + model.AnySegment}
 	case verb == "delete" && attributes.Name != "":
-		if reach.Resources = listContainedPatterns(root, attributes); reach.Resources != nil {
-			verbs = nil // The response has none of the contained objects.
-		}
+		reach.Resources = listContainedPatterns(root, attributes)
 		if attributes.Resource == "namespaces" {
 			reach.Actions = []string{mapAction(&resourceAttributes{Verb: verb, Resource: "secrets"})}
 		}

@@ -10,19 +10,25 @@ import grantd.OutcomeUnknownException;
 import grantd.UnavailableException;
 import grantd.messages.CheckRequest;
 import grantd.messages.CheckResponse;
+import jakarta.servlet.AsyncContext;
+import jakarta.servlet.FilterRegistration;
 import jakarta.servlet.ServletContext;
 import jakarta.servlet.ServletException;
+import jakarta.servlet.ServletRegistration;
+import jakarta.servlet.ServletResponse;
 import jakarta.servlet.http.HttpServlet;
 import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletResponse;
 import jakarta.websocket.server.ServerEndpoint;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.apache.catalina.Context;
@@ -58,22 +64,43 @@ public final class Service extends HttpServlet {
   private void addRoutes(ServletContext context, Client client) {
     context.setRequestCharacterEncoding("UTF-8");
     context.setResponseCharacterEncoding("UTF-8");
-    context.addServlet("service", this).addMapping("/");
+    ServletRegistration.Dynamic servlet = context.addServlet("service", this);
+    servlet.addMapping("/");
+    servlet.setAsyncSupported(true);
+    FilterRegistration.Dynamic asyncFilter = context.addFilter("async", new GrantdFilter(client, this::getCheck));
+    asyncFilter.addMappingForUrlPatterns(null, false, "/async/*");
+    asyncFilter.setAsyncSupported(true);
     context.addFilter("grantd", new GrantdFilter(client, this::getCheck)).addMappingForUrlPatterns(null, false, "/reports/*");
   }
 
   private CheckRequest getCheck(HttpServletRequest request) {
     String subject = request.getHeader("X-Subject");
-    String resource = request.getServletPath().substring(1);
+    String resource = request.getServletPath().substring(1).replace("async/", "reports/");
     return subject == null ? null : new CheckRequest().setSubject(subject).setAction("read").setResource(resource);
+  }
+
+  private static void streamLines(ServletResponse response) {
+    try {
+      while (true) {
+        response.getOutputStream().println("line");
+        response.flushBuffer();
+        LockSupport.parkNanos(Duration.ofMillis(20).toNanos());
+      }
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
   }
 
   @Override
   protected void doGet(HttpServletRequest request, HttpServletResponse response) throws IOException {
-    while (request.getServletPath().equals("/reports/stream")) {
-      response.getOutputStream().println("line");
-      response.flushBuffer();
-      LockSupport.parkNanos(Duration.ofMillis(20).toNanos());
+    if (request.getServletPath().equals("/async/stream")) {
+      AsyncContext context = request.startAsync();
+      context.setTimeout(0);
+      CompletableFuture.runAsync(() -> streamLines(context.getResponse())).whenComplete((result, failure) -> context.complete());
+      return;
+    }
+    if (request.getServletPath().equals("/reports/stream")) {
+      streamLines(response);
     }
     response.getWriter().write(((CheckResponse) request.getAttribute(GrantdFilter.DECISION_ATTRIBUTE)).getGrantId());
   }

@@ -15,11 +15,15 @@ import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletRequestWrapper;
 import jakarta.servlet.http.HttpServletResponse;
 import jakarta.servlet.http.HttpServletResponseWrapper;
+import jakarta.servlet.http.Part;
 import java.io.BufferedReader;
 import java.io.FilterReader;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;
+import java.util.Collection;
+import java.util.Enumeration;
+import java.util.Map;
 import java.util.function.Function;
 
 /**
@@ -105,7 +109,37 @@ public final class GrantdFilter implements Filter {
       return startAsync(this, response);
     }
 
-    private int checkRead(int result) {
+    @Override
+    public Part getPart(String name) throws IOException, ServletException {
+      return checkRead(super.getPart(name));
+    }
+
+    @Override
+    public Collection<Part> getParts() throws IOException, ServletException {
+      return checkRead(super.getParts());
+    }
+
+    @Override
+    public String getParameter(String name) {
+      return checkRead(super.getParameter(name));
+    }
+
+    @Override
+    public String[] getParameterValues(String name) {
+      return checkRead(super.getParameterValues(name));
+    }
+
+    @Override
+    public Enumeration<String> getParameterNames() {
+      return checkRead(super.getParameterNames());
+    }
+
+    @Override
+    public Map<String, String[]> getParameterMap() {
+      return checkRead(super.getParameterMap());
+    }
+
+    private <T> T checkRead(T result) {
       session.requireAccess();
       return result;
     }
