@@ -45,6 +45,8 @@ const (
 	byLargestPerson
 
 	constantStepCount = 500
+	// decodedSetsStepCount is the cost of decoding all action sets of one grant or entitlement.
+	decodedSetsStepCount = validation.MaxActionSetCount * validation.MaxSetActionCount * model.MaxActionBytes / metering.BytesPerStep
 )
 
 func (s *expensiveState) computeMaxStepCount(bound workBound, writeCount int) int {
@@ -54,7 +56,7 @@ func (s *expensiveState) computeMaxStepCount(bound workBound, writeCount int) in
 		byPersonSubjects: 2 * 200,
 		byLargestPerson:  tables.MaxPersonSubjectCount * 900,
 		byAssignedGroups: 300 * s.assignedCount,
-		byDecodedSets:    validation.MaxActionSetCount * validation.MaxSetActionCount * model.MaxActionBytes / metering.BytesPerStep,
+		byDecodedSets:    decodedSetsStepCount,
 		byExpandedSets:   validation.MaxActionSetCount * validation.MaxSetActionCount * metering.StepsPerAction,
 	} {
 		if bound&part != 0 {
