@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+
+	"polaris.example/grantd/internal/model"
 )
 
 // ServiceAccountNamespace starts the subjects of Kubernetes service accounts.
-const ServiceAccountNamespace = "serviceaccount"
+const ServiceAccountNamespace = model.ServiceAccountNamespace
 
 // ServiceAccountIssuer lets the pods of one Kubernetes cluster authenticate with their service account tokens.
 type ServiceAccountIssuer struct {

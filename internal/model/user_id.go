@@ -12,3 +12,6 @@ func HashUserID(id string) []byte {
 
 // TokenNamespace starts the subjects of bearer tokens, unless the operator opts out.
 const TokenNamespace = "oidc"
+
+// ServiceAccountNamespace starts the subjects of Kubernetes service accounts.
+const ServiceAccountNamespace = "serviceaccount"

@@ -61,9 +61,10 @@ type party struct {
 	isCertificate, isToken bool
 }
 
-// newParty takes a nil credential for a request or an approval from before Format6.
+// newParty takes a nil credential for a request or an approval from before Format6. The token of a service account has no human holder.
 func newParty(subject, serial string, credential *wire.Caller) party {
-	isToken := serial == "" && (credential == nil || credential.TokenId != "" || len(credential.UserIdDigests) > 0)
+	isServiceAccount := strings.HasPrefix(subject, model.ServiceAccountNamespace)
+	isToken := serial == "" && (len(credential.GetUserIdDigests()) > 0 || !isServiceAccount && (credential == nil || credential.TokenId != ""))
 	return party{subject, serial != "", isToken}
 }
 
@@ -76,22 +77,18 @@ func listParties(q entity.Request) []party {
 	return parties
 }
 
-// FindUnknownHolder returns "", or the subject of a certificate whose holder may be both caller and the requester or an approver of q.
+// FindUnknownHolder returns "", or the subject of a certificate whose holder may also hold the token of another party: caller,
+// the requester of q, or an approver of q. An earlier approval is thereby kept, but completes q only once its holder is known.
 func (t RequestTable) FindUnknownHolder(q entity.Request, caller *wire.Caller) string {
-	return t.findUnknownHolder(listParties(q), newParty(caller.GetSubject(), caller.GetCertificateSerial(), caller))
-}
-
-func (t RequestTable) findUnknownHolder(earlier []party, added party) string {
 	if !t.view.HasRule(migration.ApprovalsNeedKnownHolders) {
 		return ""
 	}
-	for _, other := range earlier {
-		certificate, token := added, other
-		if other.isCertificate {
-			certificate, token = other, added
-		}
-		if certificate.isCertificate && token.isToken && !t.view.GetPersonTable().isHolderKnown(certificate.subject, token.subject) {
-			return certificate.subject
+	parties := append(listParties(q), newParty(caller.GetSubject(), caller.GetCertificateSerial(), caller))
+	for _, certificate := range parties {
+		for _, token := range parties {
+			if certificate.isCertificate && token.isToken && !t.view.GetPersonTable().isHolderKnown(certificate.subject, token.subject) {
+				return certificate.subject
+			}
 		}
 	}
 	return ""

@@ -141,17 +141,16 @@ func (t RequestTable) IsApprovedByPerson(q entity.Request, caller *wire.Caller) 
 	})
 }
 
-// findDuplicateApprovals reports for each approval of q whether its person is, or may be, the requester or an earlier approver.
+// findDuplicateApprovals reports for each approval of q whether its person is the requester or an earlier approver.
 func (t RequestTable) findDuplicateApprovals(q entity.Request) (isDuplicate []bool) {
 	if len(q.Approvals) == 0 {
 		return nil
 	}
 	people := t.view.GetPersonTable()
-	earlier, parties := []Identity{people.GetIdentity(q.Requester)}, listParties(q)
-	for position, approval := range q.Approvals {
+	earlier := []Identity{people.GetIdentity(q.Requester)}
+	for _, approval := range q.Approvals {
 		identity := people.GetIdentity(approval.Subject)
-		isUncertain := t.findUnknownHolder(parties[:1+position], parties[1+position]) != ""
-		isDuplicate, earlier = append(isDuplicate, isUncertain || slices.ContainsFunc(earlier, identity.IsSamePerson)), append(earlier, identity)
+		isDuplicate, earlier = append(isDuplicate, slices.ContainsFunc(earlier, identity.IsSamePerson)), append(earlier, identity)
 	}
 	return isDuplicate
 }

@@ -13,13 +13,13 @@ import (
 	"polaris.example/grantd/internal/wire"
 )
 
-// newHolder returns a caller with a token if subject starts with "oidc", and otherwise with a certificate.
+// newHolder returns a caller with a token if subject starts with "oidc" or "serviceaccount", and otherwise with a certificate.
 func newHolder(subject string) *wire.Caller {
 	caller := statetest.NewCaller(subject)
 	switch {
 	case strings.HasPrefix(subject, "oidc:"):
 		return newTokenCaller(subject, subject)
-	case strings.HasPrefix(subject, "oidc-"):
+	case strings.HasPrefix(subject, "oidc-"), strings.HasPrefix(subject, "serviceaccount:"):
 		caller.CertificateSerial, caller.TokenId = "", model.NewTokenID(model.MaxTime, []byte(subject))
 	default:
 		caller.CertificateSerial = fmt.Sprintf("%x", subject)
@@ -78,10 +78,34 @@ func TestApprovalAcrossKindsOfCredentialNeedsAKnownHolderFromFormat6(t *testing.
 	}
 }
 
-func TestEarlierApprovalOfAnUnknownHolderStopsCountingAtTheUpgrade(t *testing.T) {
-	f := statetest.NewFixtureOfFormat(t, migration.Format5)
-	request := requestUntilLastApproval(f, []string{"oidc:ann", "user:ann", "oidc:bob"})
-	f.RaiseFormat(migration.Format6)
-	f.ExpectWriteBy(newHolder("oidc:bob"), f.NewApproval(request), statetest.Succeeded)
-	expectAccess(f, "oidc:ann", false)
+func TestCertificateApprovesTheRequestOfAServiceAccount(t *testing.T) {
+	for _, format := range []migration.Format{migration.Format5, migration.Format6} {
+		f := statetest.NewFixtureOfFormat(t, format)
+		request := requestUntilLastApproval(f, []string{"serviceaccount:ci:deploy", "user:ann", "user:bob"})
+		if format == migration.Format5 {
+			f.RaiseFormat(migration.Format6)
+		}
+		f.ExpectWriteBy(newHolder("user:bob"), f.NewApproval(request), statetest.Succeeded)
+		expectAccess(f, "serviceaccount:ci:deploy", true)
+	}
+}
+
+func TestEarlierApprovalCountsOnlyOnceItsHolderIsKnown(t *testing.T) {
+	for write, isAllowed := range map[string]bool{
+		`link_subject {subject: "user:ann" has_no_sign_in: true}`:      true,
+		`link_subject {subject: "user:ann" other_subject: "oidc:dan"}`: true,
+		`link_subject {subject: "user:ann" other_subject: "oidc:ann"}`: false,
+	} {
+		for _, lastApprover := range []string{"oidc:bob", "user:bob"} {
+			f := statetest.NewFixtureOfFormat(t, migration.Format5)
+			request := requestUntilLastApproval(f, []string{"oidc:ann", "user:ann", lastApprover})
+			f.RaiseFormat(migration.Format6)
+			f.RunWrite("admin", `link_subject {subject: "user:bob" has_no_sign_in: true}`)
+			f.ExpectWriteBy(newHolder(lastApprover), f.NewApproval(request), apierror.FailedPrecondition, `"user:ann"`)
+			expectAccess(f, "oidc:ann", false)
+			f.RunWrite("admin", "%s", write)
+			f.ExpectWriteBy(newHolder(lastApprover), f.NewApproval(request), statetest.Succeeded)
+			expectAccess(f, "oidc:ann", isAllowed)
+		}
+	}
 }
