@@ -54,11 +54,7 @@ func TestAgentWithoutUpgradeGetsADenialOrARefusalUnderADenyRule(t *testing.T) {
 		t.Run(previous.getName(), func(t *testing.T) {
 			harness.RunInParallel(t)
 			cluster := harness.StartCluster(t, devcluster.Options{RoundTrips: harness.ShortRoundTrips})
-			directory, check := t.TempDir(), harness.NewCheckRequest(t)
-			// The harness would report the panic in the log as a failure of its own.
-			harness.StartProgram(t, "sh", directory, "-c", `exec "$0" "$@" 2>agent.log`, previous.executable, "agent",
-				"--directory", cluster.Directory, "--cert-file", cluster.Admin.CertFile, "--key-file", cluster.Admin.KeyFile,
-				"--http-listen", "http", "--grpc-listen", "grpc")
+			directory, check := startPreviousAgent(t, cluster, previous), harness.NewCheckRequest(t)
 			caller := harness.NewAgentJSONClient(t, agent.Address(filepath.Join(directory, "http")))
 			response := &pb.CheckResponse{}
 			sendCheck := func(ctx context.Context) error {
@@ -88,4 +84,14 @@ func TestAgentWithoutUpgradeGetsADenialOrARefusalUnderADenyRule(t *testing.T) {
 			testutil.RequireEqual(t, "the present command lists the exclusion", strings.Contains(output, "except"), true)
 		})
 	}
+}
+
+// startPreviousAgent returns the directory that has the agent's sockets, http and grpc, and its agent.log.
+func startPreviousAgent(t *testing.T, cluster *devcluster.Cluster, previous release) (directory string) {
+	directory = t.TempDir()
+	// The harness would report a panic in the log as a failure of its own.
+	harness.StartProgram(t, "sh", directory, "-c", `exec "$0" "$@" 2>agent.log`, previous.executable, "agent",
+		"--directory", cluster.Directory, "--cert-file", cluster.Admin.CertFile, "--key-file", cluster.Admin.KeyFile,
+		"--http-listen", "http", "--grpc-listen", "grpc")
+	return directory
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net"
 	"os"
 	"os/exec"
@@ -68,7 +69,19 @@ func (f *fixture) getExecArguments(flags []string, command ...string) []string {
 	return slices.Concat([]string{
 		harness.GetExecutable(f.t), "exec", f.query.Subject, f.query.Action, f.query.Resource, "--directory", f.cluster.Directory,
 		"--site", "a", "--cert-file", f.credentials.CertFile, "--key-file", f.credentials.KeyFile, "--timeout", "60s",
-	}, flags, []string{"--"}, command)
+	}, f.execFlags, flags, []string{"--"}, command)
+}
+
+// addTracedCases returns tests, and each of them again with --trace.
+func addTracedCases(tests map[string]func(*fixture)) map[string]func(*fixture) {
+	extended := maps.Clone(tests)
+	for name, test := range tests {
+		extended[name+" with --trace"] = func(f *fixture) {
+			f.execFlags = []string{"--trace"}
+			test(f)
+		}
+	}
+	return extended
 }
 
 func (f *fixture) startExec(command ...string) *program {
@@ -81,13 +94,15 @@ func TestExecExitCodes(t *testing.T) {
 	f.startExec("sleep", "120").requireExit(77, "NO_GRANT")
 	f.grantAccess(time.Hour)
 	f.startExec("printf", "[%s]", "", "--json", "--").requireExit(0, "[][--json][--]")
-	f.startExec("sh", "-c", "setsid sleep 120 & exit 7").requireExit(7, "")
-	f.startExec("sh", "-c", "kill -KILL $$").requireExit(137, "")
 	f.startExec(f.getExecArguments(nil, "echo", "nested")...).requireExit(0, "nested")
 	traced := f.getExecArguments([]string{"--trace"}, f.getExecArguments([]string{"--trace"}, "echo", "nested")...)
 	startProgram(t, traced...).requireExit(0, "nested")
-	f.startExec("grantd-no-such-command").requireExit(127, "not found")
-	f.startExec(f.cluster.CAFile).requireExit(126, "permission denied")
+	for _, f.execFlags = range [][]string{{"--trace"}, nil} {
+		f.startExec("sh", "-c", "setsid sleep 120 & exit 7").requireExit(7, "")
+		f.startExec("sh", "-c", "kill -KILL $$").requireExit(137, "")
+		f.startExec("grantd-no-such-command").requireExit(127, "not found")
+		f.startExec(f.cluster.CAFile).requireExit(126, "permission denied")
+	}
 	f.startExec().requireExit(2, "a command is required")
 	startProgram(t, f.getExecArguments([]string{"--grace-period", "10ms"}, "true")...).requireExit(2, "below the minimum")
 	startProgram(t, f.getExecArguments([]string{"-h"}, "true")...).requireExit(2, "Usage")
@@ -114,7 +129,7 @@ func TestExecEndsTheProcessTree(t *testing.T) {
 		harness.RequireNoError(f.t, err)
 		return p, supervisorID
 	}
-	runConcurrently(t, map[string]func(*fixture){
+	runConcurrently(t, addTracedCases(map[string]func(*fixture){
 		"revoke": func(f *fixture) {
 			grant := f.grantAccess(time.Hour)
 			p, _ := startDaemon(f)
@@ -169,7 +184,7 @@ func TestExecEndsTheProcessTree(t *testing.T) {
 			harness.RequireNoError(f.t, p.command.Process.Signal(syscall.SIGTERM))
 			p.requireExit(3, "handled")
 		},
-	})
+	}))
 }
 
 // startInTerminal runs exec from a script, which then reads a line from the terminal.
@@ -190,7 +205,7 @@ func (f *fixture) startInTerminal(flags []string, command ...string) (p *program
 
 func TestExecInATerminal(t *testing.T) {
 	t.Parallel()
-	runConcurrently(t, map[string]func(*fixture){
+	runConcurrently(t, addTracedCases(map[string]func(*fixture){
 		"interactive shell in raw mode": func(f *fixture) {
 			grant := f.grantAccess(time.Hour)
 			p, typeText := f.startInTerminal(nil, "env", "HISTFILE=", "bash", "--norc", "-i")
@@ -220,5 +235,5 @@ func TestExecInATerminal(t *testing.T) {
 			typeText("\x03")
 			p.waitForLine("code 130")
 		},
-	})
+	}))
 }

@@ -31,6 +31,8 @@ type fixture struct {
 	query       client.Query
 	// expiryMargin applies to new clients.
 	expiryMargin time.Duration
+	// execFlags are passed to every exec.
+	execFlags []string
 }
 
 func newFixture(t testing.TB, cluster *devcluster.Cluster) *fixture {
