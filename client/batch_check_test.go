@@ -32,8 +32,12 @@ func (r *fakeReplica) Explain(ctx context.Context, check *pb.CheckRequest) (*pb.
 		{Reason: decision.GetReason(), ExpiresAt: decision.GetExpiresAt(), Chain: []*pb.Grant{{GrantId: decision.GetGrantId()}}},
 	}}
 	if access := r.access; access != nil {
-		if _, oldest, last := access.evaluateGrants(); last > oldest {
+		_, oldest, last := access.evaluateGrants()
+		if last > oldest && !access.hasNoOverlap.Load() {
 			response.ContinuesUntil = timestamppb.New(time.Unix(0, last))
+		}
+		if decision.GetAllowed() && r.sessions.access.Load() != nil {
+			response.SessionExpiresAt = timestamppb.New(time.Unix(0, last))
 		}
 	}
 	if check.GetSubject() == "user:renewed" {

@@ -19,8 +19,14 @@ type fakeAccess struct {
 	clockOffset atomic.Int64
 	// coveredStep is added to the upper bound of a confirmation, as after a step ahead of the witnesses.
 	coveredStep atomic.Int64
+	// intervalWidth is the width of the decision intervals of check streams.
+	intervalWidth atomic.Int64
 	// isUncertain makes checks answer as they do while one grant takes over from another.
 	isUncertain atomic.Bool
+	// isDeniedByRule makes checks answer as they do under a deny rule, and at the boundary between two memberships that it excepts.
+	isDeniedByRule atomic.Bool
+	// hasNoOverlap makes each grant start exactly when the previous one ends.
+	hasNoOverlap atomic.Bool
 }
 
 func (a *fakeAccess) setExpiries(expiries ...time.Time) { a.expiries.Store(&expiries) }
@@ -67,6 +73,9 @@ func (c *fakeCluster) addSessionReplica(name string, access *fakeAccess, roundTr
 		result.Reason, result.ExpiresAtUnixNanos, _ = access.evaluateGrants()
 		if access.isUncertain.Load() {
 			result.Reason = pb.Reason_VALIDITY_UNCERTAIN
+		}
+		if access.isDeniedByRule.Load() {
+			result.Reason = pb.Reason_DENIED_BY_RULE
 		}
 	}
 	return r

@@ -133,6 +133,8 @@ type fakeReplica struct {
 
 	trustRecord  atomic.Pointer[pb.TrustRecord]
 	auditSegment atomic.Pointer[pb.ReadAuditSegmentResponse]
+	// refusesContexts makes checks fail as at a replica or an agent of version 0.4.0.
+	refusesContexts bool
 	// isWatchIdle makes a watch send only its first response.
 	isWatchIdle bool
 
@@ -244,6 +246,8 @@ func (r *fakeReplica) decideCheck(id uint64, check *pb.CheckRequest, now time.Ti
 	switch refusal := r.refusal.Load(); {
 	case refusal != nil:
 		result.Error = refusal.ToProto()
+	case r.refusesContexts && check.GetContext() != nil:
+		result.Error = apierror.New(apierror.InvalidArgument, "unknown field number 5 in grantd.v1.CheckRequest").ToProto()
 	case check.GetResource() == "":
 		result.Error = apierror.NewInvalid("resource", "is empty").ToProto()
 	case check.GetSubject() != "user:mallory":
@@ -269,8 +273,12 @@ func (r *fakeReplica) serveStream(ctx context.Context, stream fakeStream, author
 	send := func(now time.Time, results ...*pb.CheckStreamResult) {
 		sendMutex.Lock()
 		defer sendMutex.Unlock()
+		earliest := now.UnixNano() - 1
+		if r.access != nil {
+			earliest -= r.access.intervalWidth.Load()
+		}
 		_ = stream.Send(&pb.CheckStreamResponse{
-			Results: results, Index: 7, EarliestUnixNanos: now.UnixNano() - 1, LatestUnixNanos: now.UnixNano(), Saturated: r.isSaturated.Load(),
+			Results: results, Index: 7, EarliestUnixNanos: earliest, LatestUnixNanos: now.UnixNano(), Saturated: r.isSaturated.Load(),
 			ExtraDelayMillis: r.cluster.extraDelayMillis,
 		})
 	}

@@ -88,11 +88,21 @@ type callConnection struct {
 }
 
 // replaceConnection closes the previous connection, if any, once the calls on it have timed out.
-func (r *replica) replaceConnection() (err error) {
-	next := &callConnection{certificateLifetime: *r.client.certificateLifetime.Load()}
-	if next.ClientConn, err = r.newGRPCConnection(r.client.dialOptions); err != nil {
-		return err
+func (r *replica) replaceConnection() error {
+	next, err := r.newCallConnection()
+	if err == nil {
+		r.setConnection(next)
 	}
+	return err
+}
+
+func (r *replica) newCallConnection() (next *callConnection, err error) {
+	next = &callConnection{certificateLifetime: *r.client.certificateLifetime.Load()}
+	next.ClientConn, err = r.newGRPCConnection(r.client.dialOptions)
+	return next, err
+}
+
+func (r *replica) setConnection(next *callConnection) {
 	next.superseded, next.supersede = context.WithCancel(context.Background())
 	if previous := r.connection.Swap(next); previous != nil {
 		previous.supersede()
@@ -101,7 +111,6 @@ func (r *replica) replaceConnection() (err error) {
 			_ = previous.Close()
 		})
 	}
-	return nil
 }
 
 // renewConnection replaces the gRPC connection if the certificate has been renewed.
@@ -111,7 +120,7 @@ func (r *replica) renewConnection() {
 	}
 }
 
-// runCurrentStream runs the replica's stream until it ends, the token or the certificate changes, or findNewRoute succeeds.
+// runCurrentStream runs the replica's stream until it ends, the token or the certificate changes, or its address leads to a better replica.
 //
 // A stream presents its credential once, and would be refused when that expires. A new
 // credential therefore opens a successor. The old stream gets no more checks, and stays
@@ -140,6 +149,10 @@ func (r *replica) runCurrentStream() (hasSuccessor bool) {
 				continue
 			}
 			_ = r.replaceConnection() // It succeeded with the same arguments in dial.
+		case <-r.routeFailures:
+			if !r.isOnlyRoute() || !stream.replaceFailedRoute() {
+				continue
+			}
 		case <-tokenTicks:
 			if latest, err := getToken(stream.ctx); err != nil || latest == token {
 				continue

@@ -58,12 +58,18 @@ type replica struct {
 	feedCount atomic.Int64
 	// stalls has an element after the watchdog has found the stream stalled.
 	stalls chan struct{}
+	// routeFailures has an element after a refused heartbeat, or a call that has failed or is overdue.
+	routeFailures chan struct{}
+	// Only runStreams uses these. nextRouteProbeAt is the earliest time of the next replaceFailedRoute.
+	nextRouteProbeAt  time.Duration
+	routeProbeBackoff backoff
 
 	writeGroups *coalesce.Queue[groupedWrite]
 }
 
 func newReplica(client *Client, address string) *replica {
-	r := &replica{client: client, address: address, feedRank: rand.Uint64(), stalls: make(chan struct{}, 1)}
+	r := &replica{client: client, address: address, feedRank: rand.Uint64()}
+	r.stalls, r.routeFailures = make(chan struct{}, 1), make(chan struct{}, 1)
 	r.lifetime, r.cancel = context.WithCancel(client.lifetime)
 	r.writeGroups = coalesce.NewQueue(writeGroupInterval, r.sendWriteGroups)
 	return r

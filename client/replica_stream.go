@@ -71,11 +71,14 @@ func (s *replicaStream[Response]) startCall(ctx context.Context, opening streamO
 		return newError(ReasonResourcesLow, "%s: the client has its limit of %d watches and session streams there",
 			s.replica.address, maxConnectionWatchCount)
 	}
+	defer time.AfterFunc(s.replica.getProbeTimeout(), func() { sendSignal(s.replica.routeFailures) }).Stop()
 	var err error
 	if s.stream, err = opening.startCall(ctx, s.replica, connection); err != nil {
 		return s.replica.convertError(err)
 	}
-	return s.receiveResponse(watchSilenceTimeout)
+	failure := s.receiveResponse(watchSilenceTimeout)
+	s.replica.reportRouteFailure(failure)
+	return failure
 }
 
 func (s *replicaStream[Response]) receiveResponse(timeout time.Duration) *Error {

@@ -70,9 +70,12 @@ func (r *replica) invokeMethod(ctx context.Context, sent call, response any, rem
 	selected := r.selectConnection(current, isRevocation)
 	err := selected.Invoke(ctx, method, request, response, grpc.Peer(remote))
 	if isUnknownFieldError(AsError(err)) {
-		if omitted := omitContexts(request); omitted != nil {
+		if omitted := omitContexts(request); omitted != nil && r.acceptsDirectStreams(ctx) {
 			err = selected.Invoke(ctx, method, omitted, response, grpc.Peer(remote))
 		}
+	}
+	if err != nil {
+		r.reportRouteFailure(r.convertError(err))
 	}
 	if err == nil || remote.Addr != nil || !strings.Contains(err.Error(), serverExpiryMessage) || slices.Contains(decisionMethods, method) {
 		return err

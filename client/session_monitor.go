@@ -100,11 +100,7 @@ func (m *sessionMonitor) explainSession(s *session) {
 	query.Quorum = false
 	response, err := m.client.Explain(ctx, query)
 	result.failure = AsError(err)
-	result.decision, result.isExpiryFinal = findLatestAllow(response)
-	if end := response.GetContinuesUntil(); end != nil {
-		result.decision.ExpiresAt = end.AsTime()
-	}
-	result.isExpiryFinal = result.isExpiryFinal || result.decision.ExpiresAt.After(response.GetDecision().GetExpiresAt().AsTime())
+	result.decision, result.isExpiryFinal = findSessionExpiry(response)
 	m.queueResult(result)
 }
 

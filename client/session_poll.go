@@ -1,6 +1,11 @@
 package client
 
-import "time"
+import (
+	"slices"
+	"time"
+
+	pb "polaris.example/grantd/api/grantdv1"
+)
 
 // A session polls with checks while no stream confirms it in time. Checks fail over by themselves and wait for no other
 // session, so neither a backlog of evaluations nor a move of the stream delays a revoke or ends a valid session.
@@ -51,6 +56,26 @@ type pollResult struct {
 	isExplanation, isExpiryFinal bool
 }
 
+// findSessionExpiry returns the decision of response with the expiry of the whole access. isFinal is false if that is only a lower bound.
+func findSessionExpiry(response *pb.ExplainResponse) (decision Decision, isFinal bool) {
+	decision, isFinal = findLatestAllow(response)
+	if end := response.GetSessionExpiresAt(); end != nil {
+		decision.ExpiresAt = end.AsTime()
+		return decision, true
+	}
+	// A replica before version 0.6.0 omits session_expires_at, and its continues_until ends at a boundary without an overlap.
+	if end := response.GetContinuesUntil(); end != nil {
+		decision.ExpiresAt = end.AsTime()
+	}
+	mayTakeOver := func(candidate *pb.ExplainedGrant) bool {
+		reason, chain := candidate.GetReason(), candidate.GetChain()
+		return (reason == NotYetValid || reason == ValidityUncertain) && len(chain) > 0 &&
+			!chain[0].GetNotBefore().AsTime().After(decision.ExpiresAt) && candidate.GetExpiresAt().AsTime().After(decision.ExpiresAt)
+	}
+	isFinal = isFinal || decision.ExpiresAt.After(response.GetDecision().GetExpiresAt().AsTime())
+	return decision, isFinal && !slices.ContainsFunc(response.GetCandidates(), mayTakeOver)
+}
+
 // applyPoll takes a result that effects.polled or effects.explained has asked for.
 func (t *sessionTable) applyPoll(result *pollResult, now time.Duration) {
 	s, decision, failure := result.session, result.decision, result.failure
@@ -67,9 +92,11 @@ func (t *sessionTable) applyPoll(result *pollResult, now time.Duration) {
 		t.applyAllow(result, now)
 	case result.isExplanation:
 		t.finishEvaluation(s) // The check before it has allowed, and the next one decides.
-	case failure == nil && decision.Reason == ValidityUncertain && s.isExpiryFinal && s.expiresAt.After(decision.Latest):
+	case failure == nil && decision.Reason == ValidityUncertain && s.hasAccessAfter(decision.Latest):
 		s.nextPollAt = min(s.nextPollAt, result.sentAt+minPollInterval) // One grant can be taking over from another.
 		t.scheduleSession(s)
+	case failure == nil && decision.Reason == DeniedByRule && s.hasAccessAfter(decision.Latest):
+		t.applyRuleDenial(result, now)
 	case failure == nil:
 		t.denySession(s, decision.Reason, now)
 	case isSuspension(failure, s.query):
@@ -84,13 +111,35 @@ func (t *sessionTable) applyPoll(result *pollResult, now time.Duration) {
 	}
 }
 
+// hasAccessAfter reports whether a replica has found the access to be continuous until after instant.
+func (s *session) hasAccessAfter(instant time.Time) bool {
+	return s.isExpiryFinal && s.expiresAt.After(instant)
+}
+
+// applyRuleDenial repeats a check that a deny rule has denied, because that is also the answer while the decision interval contains
+// the boundary between two excepted memberships. The session ends at a denial after that interval, or after minPollInterval.
+func (t *sessionTable) applyRuleDenial(result *pollResult, now time.Duration) {
+	s, denial := result.session, result.decision
+	if s.ruleDeniedAt <= max(t.getConfirmedTime(s), s.polledAt) {
+		s.ruleDeniedAt, s.ruleDenialLatest = now, denial.Latest
+	}
+	overlap, deadline := s.ruleDenialLatest.Sub(denial.Earliest), s.ruleDeniedAt+minPollInterval
+	if overlap < 0 || result.sentAt >= deadline {
+		t.denySession(s, DeniedByRule, now)
+		return
+	}
+	s.nextPollAt = min(now+overlap+time.Millisecond, deadline)
+	t.scheduleSession(s)
+}
+
 func (t *sessionTable) applyAllow(result *pollResult, now time.Duration) {
 	s, allow := result.session, result.decision
 	t.observeInterval(allow.Earliest, allow.Latest, result.sentAt, now)
 	s.polledAt, s.pollError = max(s.polledAt, result.sentAt), nil
-	// A stream sends only the changes of its own last update, so nothing else may replace that expiry.
-	isReplaceable := !s.isFollowed && s.updatedAt <= result.sentAt
-	if isReplaceable && (result.isExpiryFinal || !s.isExpiryFinal || allow.ExpiresAt.After(s.expiresAt)) {
+	if s.updatedAt <= result.sentAt && (result.isExpiryFinal || !s.isExpiryFinal || allow.ExpiresAt.After(s.expiresAt)) {
+		if s.isFollowed && !allow.ExpiresAt.Equal(s.expiresAt) {
+			t.repeatRegistration(s) // A stream sends only the changes of its own last update.
+		}
 		t.setExpiry(s, allow.ExpiresAt, result.isExpiryFinal)
 		s.updatedAt = result.sentAt
 	}
@@ -100,7 +149,7 @@ func (t *sessionTable) applyAllow(result *pollResult, now time.Duration) {
 		confirmedAt = min(confirmedAt, allowEnd-t.gracePeriod)
 	}
 	s.confirmedAt = max(s.confirmedAt, confirmedAt)
-	endsSoon := allowEnd < now+explanationLead && (!s.isFollowed || t.getLeaseEnd(s) < now+explanationLead)
+	endsSoon := allowEnd < now+explanationLead
 	if endsSoon && !result.isExplanation && !s.isExplaining {
 		s.isExplaining, t.effects.explained = true, append(t.effects.explained, s)
 	}

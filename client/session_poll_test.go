@@ -4,9 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
-	"net"
 	"strconv"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -77,6 +75,66 @@ func TestSessionWithALateStreamEndsWithItsLastGrant(t *testing.T) {
 	}
 }
 
+// The streams are late from 7 s on, so the lease of their last confirmation outlasts the grant that expires at 10 s.
+func TestSessionFollowsAChangeOfItsExpiryWhileItsStreamIsLate(t *testing.T) {
+	for name, test := range map[string]struct{ before, after []time.Duration }{
+		"revoke of the longer grant": {[]time.Duration{10 * time.Second, time.Hour}, []time.Duration{10 * time.Second}},
+		"shortened grant":            {[]time.Duration{time.Hour}, []time.Duration{10 * time.Second}},
+		"renewal":                    {[]time.Duration{10 * time.Second}, []time.Duration{20 * time.Second}},
+		"additional grant":           {[]time.Duration{10 * time.Second}, []time.Duration{10 * time.Second, 20 * time.Second}},
+		"consecutive grants":         {[]time.Duration{10 * time.Second, 20 * time.Second}, []time.Duration{10 * time.Second, 20 * time.Second}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSessionTest(t, func(f *sessionFixture) {
+				f.hasNoOverlap.Store(true)
+				f.setGrants(test.before...)
+				session := f.startSession()
+				f.sleepUntil(7 * time.Second)
+				f.delayStreams(time.Minute)
+				f.sleepUntil(7500 * time.Millisecond)
+				f.setGrants(test.after...)
+				f.requireExpiry(session, test.after[len(test.after)-1])
+			})
+		})
+	}
+}
+
+func TestSessionThatAPollHasChangedIsRegisteredAgain(t *testing.T) {
+	runSessionTest(t, func(f *sessionFixture) {
+		f.b1.sessions.responseDelay.Store(int64(time.Minute))
+		session := f.startSession()
+		f.sleepUntil(time.Second)
+		f.a1.sessions.responseDelay.Store(int64(2 * time.Second))
+		f.sleepUntil(1500 * time.Millisecond)
+		f.setGrants(2 * time.Hour)
+		f.sleepUntil(3 * time.Second)
+		f.a1.sessions.responseDelay.Store(0)
+		f.requireOpenUntil(session, 10*time.Second)
+		testutil.RequireEqual(f, "registration count", f.a1.sessions.registrationCount.Load(), 2)
+		testutil.RequireEqual(f, "session count", f.a1.sessions.sessionCount.Load(), 1)
+	})
+}
+
+func TestPolledSessionEndsByADenyRuleButNotAtTheBoundaryOfAnExemption(t *testing.T) {
+	const width = 70 * time.Millisecond
+	for deniedAt := 1200 * time.Millisecond; deniedAt < 2*time.Second; deniedAt += 50 * time.Millisecond {
+		runSessionTest(t, func(f *sessionFixture) {
+			f.intervalWidth.Store(int64(width))
+			session := f.startSession()
+			f.sleepUntil(time.Second)
+			f.delayStreams(time.Minute)
+			f.sleepUntil(deniedAt)
+			f.isDeniedByRule.Store(true)
+			f.sleepUntil(deniedAt + width)
+			f.isDeniedByRule.Store(false)
+			f.requireOpenUntil(session, 4*time.Second)
+			f.isDeniedByRule.Store(true)
+			f.sleepUntil(5 * time.Second)
+			requireReason(f, context.Cause(session), "DENIED_BY_RULE")
+		})
+	}
+}
+
 func TestUncertainCheckBetweenTwoGrantsEndsNoSession(t *testing.T) {
 	runSessionTest(t, func(f *sessionFixture) {
 		session := f.startSession()
@@ -122,31 +180,6 @@ func TestLongestGracePeriodEndsNoSession(t *testing.T) {
 	})
 }
 
-func TestSessionLeavesASilentReplicaBehindALoadBalancer(t *testing.T) {
-	for _, revokedAt := range []time.Duration{time.Second, 2 * gracePeriod} {
-		runWithFakeTime(t, func(t *testing.T, cluster *fakeCluster) {
-			f := &sessionFixture{T: t}
-			f.a1 = cluster.addSessionReplica("a1", &f.fakeAccess, time.Millisecond)
-			f.b1 = cluster.addSessionReplica("b1", &f.fakeAccess, localRoundTrip)
-			var backend atomic.Pointer[fakeReplica]
-			backend.Store(f.a1)
-			cluster.config.CheckTimeout, cluster.config.Endpoints = 0, cluster.config.Endpoints[:1]
-			cluster.config.Dial = func(ctx context.Context, _ string) (net.Conn, error) {
-				return cluster.network.dialAddress(ctx, backend.Load().address)
-			}
-			f.sdk, f.startedAt = cluster.newReadyClient(), time.Now()
-			f.setGrants(time.Hour)
-			session := f.startSession()
-			f.sleepUntil(time.Second)
-			backend.Store(f.b1)
-			f.a1.isPaused.Store(true)
-			f.requireOpenUntil(session, revokedAt)
-			f.setGrants()
-			f.requireEnd(session, "REVOKED", revokedAt, revokedAt+time.Second)
-		})
-	}
-}
-
 func TestGatewayPassesOnTheRefusalOfASessionStream(t *testing.T) {
 	runSessionTest(t, func(f *sessionFixture) {
 		f.a1.sessions.access.Store(nil)
@@ -167,4 +200,18 @@ func TestSessionStopsPollingAtTheNextReplica(t *testing.T) {
 		testutil.RequireEqual(f, "registration count", f.b1.sessions.registrationCount.Load(), 1)
 		testutil.RequireEqual(f, "check count", f.b1.checkCount.Load(), checkCount)
 	})
+}
+
+func TestSessionStreamLeavesASilentReplicaWithinASecond(t *testing.T) {
+	runForDurations(t, []time.Duration{time.Second, 1050 * time.Millisecond, 1100 * time.Millisecond, 1190 * time.Millisecond},
+		func(f *sessionFixture, pausedAt time.Duration) {
+			session := f.startSession()
+			f.sleepUntil(pausedAt)
+			f.a1.isPaused.Store(true)
+			// Without checks, only the stream at b1 can report the revoke.
+			f.b1.dropsChecks.Store(true)
+			f.setGrants()
+			f.requireEnd(session, "REVOKED", pausedAt, pausedAt+time.Second)
+			testutil.RequireEqual(f, "registration count", f.b1.sessions.registrationCount.Load(), 1)
+		})
 }

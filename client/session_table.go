@@ -35,6 +35,9 @@ type sessionState struct {
 	isPolling, isExplaining bool
 	// polledAt is when the last check that allowed was sent.
 	polledAt, nextPollAt time.Duration
+	// ruleDeniedAt is when the first of the latest consecutive denials by a rule arrived. ruleDenialLatest ends its decision interval.
+	ruleDeniedAt     time.Duration
+	ruleDenialLatest time.Time
 	// pollError is that of the last check.
 	pollError *Error
 
@@ -113,6 +116,15 @@ func (t *sessionTable) removeSession(s *session) {
 	delete(t.sessions, s.id)
 	delete(t.unregistered, s.id)
 	heap.Remove(&t.byWake, s.heapIndex)
+}
+
+// repeatRegistration gives a followed session a new ID, so that the updates for its previous registration have no effect.
+func (t *sessionTable) repeatRegistration(s *session) {
+	s.confirmedAt, s.isFollowed, t.removedIDs = t.getConfirmedTime(s), false, append(t.removedIDs, s.id)
+	delete(t.sessions, s.id)
+	t.lastID++
+	s.id = t.lastID
+	t.sessions[s.id], t.unregistered[s.id] = s, s
 }
 
 // endSession adds MetadataExpiresIn to failure. wrap returns the session's cause for the result.

@@ -28,7 +28,7 @@ type streamTransport interface {
 
 // openTransport opens a direct stream, or calls CheckStream where only gRPC reaches the replica.
 func (r *replica) openTransport(ctx context.Context) (streamTransport, error) {
-	if config := &r.client.config; !config.UnaryChecks && !config.Plaintext && (config.Dial != nil || !isProxied(r.address)) {
+	if !r.client.config.UnaryChecks && r.canDialDirectly() {
 		if transport, err := r.openDirectTransport(ctx); transport != nil || err != nil {
 			return transport, err
 		}
@@ -36,6 +36,20 @@ func (r *replica) openTransport(ctx context.Context) (streamTransport, error) {
 	description := grpc.StreamDesc{ClientStreams: true, ServerStreams: true}
 	call, err := r.connection.Load().NewStream(ctx, &description, pb.PermissionService_CheckStream_FullMethodName)
 	return grpcTransport{call}, err
+}
+
+// canDialDirectly reports whether the client reaches the endpoint with TLS and without HTTPS_PROXY.
+func (r *replica) canDialDirectly() bool {
+	config := &r.client.config
+	return !config.Plaintext && (config.Dial != nil || !isProxied(r.address))
+}
+
+// isDirect reports whether the stream has opened a direct transport.
+func (s *checkStream) isDirect() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	_, isDirect := s.transport.(directTransport)
+	return isDirect
 }
 
 // isProxied reports whether gRPC would reach address through the proxy in HTTPS_PROXY.

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"strings"
 
 	"google.golang.org/protobuf/proto"
@@ -10,6 +11,22 @@ import (
 
 // A replica of version 0.4.0 refuses the field context. If it can decide, the cluster has no condition and no deny rule, so no
 // context can change its answer. The request is therefore repeated without its context, but only on the same connection.
+// An agent of that version sends the same refusal, and forwards to replicas that can have both. Only a replica accepts a direct
+// stream, so the refusal of any other endpoint is final.
+
+// acceptsDirectStreams reports whether the endpoint selects the protocol of direct streams in a TLS handshake.
+func (r *replica) acceptsDirectStreams(ctx context.Context) bool {
+	if r.stream.Load().isDirect() {
+		return true
+	}
+	if !r.canDialDirectly() {
+		return false
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	transport, _ := r.openDirectTransport(ctx) // After an error, the caller returns the endpoint's refusal.
+	return transport != nil
+}
 
 func isUnknownFieldError(err *Error) bool {
 	return err != nil && err.Reason == ReasonInvalidArgument && strings.Contains(err.Message, "unknown field number ")
@@ -44,7 +61,7 @@ func omitContexts(request any) proto.Message {
 
 // repeatWithoutContext reports whether it has queued check again after err.
 func (s *checkStream) repeatWithoutContext(check pendingCheck, err *Error) bool {
-	if !isUnknownFieldError(err) || check.omitsContext || check.query.Context == (CheckContext{}) {
+	if !isUnknownFieldError(err) || check.omitsContext || check.query.Context == (CheckContext{}) || !s.isDirect() {
 		return false
 	}
 	check.omitsContext = true

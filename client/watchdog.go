@@ -113,6 +113,7 @@ func (s *checkStream) receiveHeartbeat(response *streamResponse) {
 		refusal = convertProtoError(response.results[0].Error)
 	}
 	s.setRefusal(refusal)
+	s.replica.reportRouteFailure(refusal)
 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

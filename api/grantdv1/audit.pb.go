@@ -59,7 +59,7 @@ const (
 	Change_ENTITLEMENT_UPDATED  Change_Kind = 30
 	Change_ENTITLEMENT_NARROWED Change_Kind = 31
 	// The one rule in deny_rules was created or replaced, or deleted. No event announces its start or its expiry.
-	// In a watch, a DENY_RULE_PUT without a rule or a resource follows an ACTION_SET_CHANGED that names deny rules.
+	// In a watch, a DENY_RULE_PUT without a resource follows an ACTION_SET_CHANGED for each deny rule that it names.
 	Change_DENY_RULE_PUT     Change_Kind = 40
 	Change_DENY_RULE_DELETED Change_Kind = 41
 	// The condition was put or deleted.

@@ -743,9 +743,12 @@ type ExplainResponse struct {
 	// at least until this time, unless a write ends the access or the clock's interval widens.
 	ContinuesUntil *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=continues_until,json=continuesUntil,proto3" json:"continues_until,omitempty"`
 	// Up to 20 unexpired deny rules that cover the action and the path, those that deny first.
-	DenyRules     []*ExplainedDenyRule `protobuf:"bytes,5,rep,name=deny_rules,json=denyRules,proto3" json:"deny_rules,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DenyRules []*ExplainedDenyRule `protobuf:"bytes,5,rep,name=deny_rules,json=denyRules,proto3" json:"deny_rules,omitempty"`
+	// Set for an allow: when a session would expire. Unlike continues_until, it includes a grant or
+	// membership that starts exactly when the previous one ends, although a check at that boundary denies.
+	SessionExpiresAt *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=session_expires_at,json=sessionExpiresAt,proto3" json:"session_expires_at,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ExplainResponse) Reset() {
@@ -809,6 +812,13 @@ func (x *ExplainResponse) GetContinuesUntil() *timestamppb.Timestamp {
 func (x *ExplainResponse) GetDenyRules() []*ExplainedDenyRule {
 	if x != nil {
 		return x.DenyRules
+	}
+	return nil
+}
+
+func (x *ExplainResponse) GetSessionExpiresAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.SessionExpiresAt
 	}
 	return nil
 }
@@ -1135,7 +1145,7 @@ const file_grantd_v1_check_proto_rawDesc = "" +
 	"\x06reason\x18\x02 \x01(\x0e2\x11.grantd.v1.ReasonR\x06reason\x12\x19\n" +
 	"\bgrant_id\x18\x03 \x01(\tR\agrantId\x121\n" +
 	"\x15expires_at_unix_nanos\x18\x04 \x01(\x10R\x12expiresAtUnixNanos\x12&\n" +
-	"\x05error\x18\x05 \x01(\v2\x10.grantd.v1.ErrorR\x05error\"\xa2\x02\n" +
+	"\x05error\x18\x05 \x01(\v2\x10.grantd.v1.ErrorR\x05error\"\xec\x02\n" +
 	"\x0fExplainResponse\x124\n" +
 	"\bdecision\x18\x01 \x01(\v2\x18.grantd.v1.CheckResponseR\bdecision\x129\n" +
 	"\n" +
@@ -1144,7 +1154,8 @@ const file_grantd_v1_check_proto_rawDesc = "" +
 	"\ttruncated\x18\x03 \x01(\bR\ttruncated\x12C\n" +
 	"\x0fcontinues_until\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x0econtinuesUntil\x12;\n" +
 	"\n" +
-	"deny_rules\x18\x05 \x03(\v2\x1c.grantd.v1.ExplainedDenyRuleR\tdenyRules\"v\n" +
+	"deny_rules\x18\x05 \x03(\v2\x1c.grantd.v1.ExplainedDenyRuleR\tdenyRules\x12H\n" +
+	"\x12session_expires_at\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\x10sessionExpiresAt\"v\n" +
 	"\x11ExplainedDenyRule\x12'\n" +
 	"\x04rule\x18\x01 \x01(\v2\x13.grantd.v1.DenyRuleR\x04rule\x12\x16\n" +
 	"\x06denies\x18\x02 \x01(\bR\x06denies\x12 \n" +
@@ -1247,19 +1258,20 @@ var file_grantd_v1_check_proto_depIdxs = []int32{
 	12, // 12: grantd.v1.ExplainResponse.candidates:type_name -> grantd.v1.ExplainedGrant
 	15, // 13: grantd.v1.ExplainResponse.continues_until:type_name -> google.protobuf.Timestamp
 	11, // 14: grantd.v1.ExplainResponse.deny_rules:type_name -> grantd.v1.ExplainedDenyRule
-	18, // 15: grantd.v1.ExplainedDenyRule.rule:type_name -> grantd.v1.DenyRule
-	19, // 16: grantd.v1.ExplainedGrant.chain:type_name -> grantd.v1.Grant
-	1,  // 17: grantd.v1.ExplainedGrant.reason:type_name -> grantd.v1.Reason
-	20, // 18: grantd.v1.ExplainedGrant.path:type_name -> grantd.v1.PathLink
-	15, // 19: grantd.v1.ExplainedGrant.expires_at:type_name -> google.protobuf.Timestamp
-	13, // 20: grantd.v1.ExplainedGrant.ending:type_name -> grantd.v1.Ending
-	2,  // 21: grantd.v1.Ending.cause:type_name -> grantd.v1.Ending.Cause
-	15, // 22: grantd.v1.Ending.ended_at:type_name -> google.protobuf.Timestamp
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	15, // 15: grantd.v1.ExplainResponse.session_expires_at:type_name -> google.protobuf.Timestamp
+	18, // 16: grantd.v1.ExplainedDenyRule.rule:type_name -> grantd.v1.DenyRule
+	19, // 17: grantd.v1.ExplainedGrant.chain:type_name -> grantd.v1.Grant
+	1,  // 18: grantd.v1.ExplainedGrant.reason:type_name -> grantd.v1.Reason
+	20, // 19: grantd.v1.ExplainedGrant.path:type_name -> grantd.v1.PathLink
+	15, // 20: grantd.v1.ExplainedGrant.expires_at:type_name -> google.protobuf.Timestamp
+	13, // 21: grantd.v1.ExplainedGrant.ending:type_name -> grantd.v1.Ending
+	2,  // 22: grantd.v1.Ending.cause:type_name -> grantd.v1.Ending.Cause
+	15, // 23: grantd.v1.Ending.ended_at:type_name -> google.protobuf.Timestamp
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_grantd_v1_check_proto_init() }

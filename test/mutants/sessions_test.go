@@ -68,6 +68,24 @@ var sessionMutants = []mutant{
 		expectedFailure: "the session has ended",
 	},
 	{
+		name: "a late stream keeps the expiry of a session",
+		edits: []edit{
+			{"../client/session_poll.go", "if s.updatedAt <= result.sentAt &&", "if !s.isFollowed && s.updatedAt <= result.sentAt &&"},
+		},
+		testPackage:     "../client",
+		scenario:        "TestSessionFollowsAChangeOfItsExpiryWhileItsStreamIsLate",
+		expectedFailure: "the session lasted until",
+	},
+	{
+		name: "a context is omitted at an agent",
+		edits: []edit{
+			{"../client/unsupported_context.go", " || !s.isDirect()", ""},
+		},
+		testPackage:     "../client",
+		scenario:        "TestContextIsOmittedOnlyAtAReplica",
+		expectedFailure: "expected reason INVALID_ARGUMENT",
+	},
+	{
 		name: "a session misses a new membership of its delegator",
 		edits: []edit{
 			{"server/session/changes.go", "if access.HasReadDelegatorGroups {", "if false {"},

@@ -96,7 +96,11 @@ func (p *Page) filterEvents(query *model.Query, permission *access.Permission, i
 			events = append(events, event)
 		case canEndAccessAnywhere(change):
 			// The watcher must check again, but may not learn of whom or of what the change is.
-			events = append(events, &pb.WatchEvent{Index: event.Index, Change: &pb.Change{Kind: change.Kind, Cascades: true}})
+			redacted := &pb.Change{Kind: change.Kind, Cascades: true}
+			if change.Kind == pb.Change_DENY_RULE_PUT {
+				redacted.DenyRules = []string{""} // The schema promises one element.
+			}
+			events = append(events, &pb.WatchEvent{Index: event.Index, Change: redacted})
 		}
 	}
 	if len(events) == 0 && !isRequired && (p.heartbeat == nil || permission.IsUnlimited) {

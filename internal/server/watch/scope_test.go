@@ -151,6 +151,11 @@ func TestScopedWatchReportsEveryEndOfAccess(t *testing.T) {
 					if !slices.ContainsFunc(response.Events, func(event *pb.WatchEvent) bool { return event.GetChange().GetKind() == kind }) {
 						t.Errorf("the watch with the check %v has the events %v, expected %s", request.Check, response.Events, kind)
 					}
+					for _, event := range response.Events {
+						if event.GetChange().GetKind() == pb.Change_DENY_RULE_PUT {
+							testutil.RequireEqual(t, "rule count of DENY_RULE_PUT", len(event.GetChange().GetDenyRules()), 1)
+						}
+					}
 					if text := response.String(); strings.Contains(text, "docs/other") || strings.Contains(text, "sre") {
 						t.Errorf("the response %s names an object outside the scope", text)
 					}

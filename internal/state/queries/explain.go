@@ -111,6 +111,9 @@ func (r *Reader) ExplainCheck(caller *wire.Caller, request *pb.CheckRequest, int
 		if continuesUntil := e.snapshot.FindContinuousExpiry(query, expiresAt); continuesUntil > expiresAt {
 			response.ContinuesUntil = continuesUntil.ToProto()
 		}
+		if session := e.snapshot.FindContinuousAccess(query, max(interval.Earliest, r.summary.Floor)); session.Reason == pb.Reason_ALLOWED {
+			response.SessionExpiresAt = session.ExpiresAt.ToProto()
+		}
 	}
 	if err := r.finishQuery(max(e.snapshot.GetChangedIndex(), r.summary.GetSuspensionChangedIndex()), nil); err != nil {
 		return nil, err

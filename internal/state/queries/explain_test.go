@@ -86,6 +86,16 @@ func TestExplainFollowsAScheduledGrantOfAGroupUnlessItIsRevoked(t *testing.T) {
 	testutil.RequireEqual(t, "ContinuesUntil is set after the revoke", explainCheck(f, "alice", "alice").ContinuesUntil != nil, false)
 }
 
+func TestSessionExpiryOfExplainIncludesAConsecutiveGrant(t *testing.T) {
+	for gap, expectedDuration := range map[time.Duration]time.Duration{0: time.Hour, time.Nanosecond: 0} {
+		f := statetest.NewFixture(t)
+		boundary := model.TimeFromProto(f.IssueGrant("dan", time.Minute).ExpiresAt)
+		f.RunWrite("admin", `grant {subject: "dan" resource: "docs/a" actions: "read" not_before {%v} expires_at {%v}}`,
+			boundary.Add(gap).ToProto(), boundary.Add(time.Hour).ToProto())
+		statetest.RequireSameMessage(t, explainCheck(f, "dan", "dan").SessionExpiresAt, boundary.Add(expectedDuration).ToProto())
+	}
+}
+
 func TestExplainFollowsAScheduledGrantThatItOmits(t *testing.T) {
 	f := statetest.NewFixture(t)
 	for range queries.MaxCandidateCount {

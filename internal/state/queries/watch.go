@@ -107,16 +107,17 @@ func (r *Reader) ReadChanges(cursor, limit Cursor) ([]*pb.WatchEvent, Cursor, er
 	return events, cursor, r.finishQuery(r.summary.Index, nil)
 }
 
-// appendWidenedRules adds a DENY_RULE_PUT if change gives actions to deny rules through an action set.
+// appendWidenedRules adds a DENY_RULE_PUT for each deny rule that change gives actions through an action set.
 // A watcher of version 0.4.0 reads only the removed actions of such a change, but checks again after a kind that it does not know.
 func appendWidenedRules(events []*pb.WatchEvent, index uint64, change *pb.Change) []*pb.WatchEvent {
-	if change.GetKind() != pb.Change_ACTION_SET_CHANGED || len(change.DenyRules) == 0 {
+	if change.GetKind() != pb.Change_ACTION_SET_CHANGED {
 		return events
 	}
-	return append(
-		events,
-		&pb.WatchEvent{Index: index, Change: &pb.Change{Kind: pb.Change_DENY_RULE_PUT, Actions: change.Actions, Cascades: true}},
-	)
+	for _, rule := range change.DenyRules {
+		put := &pb.Change{Kind: pb.Change_DENY_RULE_PUT, DenyRules: []string{rule}, Actions: change.Actions, Cascades: true}
+		events = append(events, &pb.WatchEvent{Index: index, Change: put})
+	}
+	return events
 }
 
 func (r *Reader) checkCursor(cursor Cursor) *apierror.Error {

@@ -1,0 +1,8 @@
+# A failover ended a session between two memberships that a deny rule excepts
+
+- **Found by:** a model that tested the fixes for version 0.6.0.
+- **Symptom:** 3 of 48 valid sessions ended with `DENIED_BY_RULE` when their replica was paused just before the boundary.
+- **Cause:** a check denies while its decision interval contains that boundary, and the client took that denial as final.
+- **Fix:** if the access was known to last longer, the client repeats the check after that interval, and at most 250 ms later.
+- **Test:** `TestPolledSessionEndsByADenyRuleButNotAtTheBoundaryOfAnExemption`.
+- **Cost:** while a stream is late, a new deny rule ends a session one check later. A decision interval of over 250 ms can still end a session at such a boundary.
