@@ -40,5 +40,6 @@ func TestLargeBodiesTakeTurnsAndSmallOnesDoNotWait(t *testing.T) {
 	end := delayedBody{strings.NewReader(`", "userName": "slow"}`), sync.OnceFunc(func() {
 		testutil.RequireEqual(t, "status beside a slow body", sendUser(t.Context(), newBody("second")), http.StatusCreated)
 	})}
-	testutil.RequireEqual(t, "status of the slow one", sendUser(t.Context(), io.MultiReader(strings.NewReader(padding), end)), http.StatusCreated)
+	slow := io.MultiReader(strings.NewReader(padding), end)
+	testutil.RequireEqual(t, "status of the slow one", sendUser(t.Context(), slow), http.StatusCreated)
 }

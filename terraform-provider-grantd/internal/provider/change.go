@@ -29,7 +29,8 @@ func newExistsError(item manifest.Item, record manifest.Record) error {
 // checkRuleIsFree fails if the name of a new or renamed deny rule is in use. Terraform would destroy the
 // resource that has the name now, although the creation under the other one fails, and so lift the rule.
 func (c comparison) checkRuleIsFree() error {
-	if c.item.Kind != manifest.DenyRule || c.otherRecord == nil || c.state == nil || c.prior.GetKey() == c.item.GetKey() || c.state.HasEnded(c.item) {
+	if c.item.Kind != manifest.DenyRule || c.otherRecord == nil || c.state == nil ||
+		c.prior.GetKey() == c.item.GetKey() || c.state.HasEnded(c.item) {
 		return nil
 	}
 	return fmt.Errorf("%w, or add a moved block if another resource has it. With for_each instead of count, no rule moves. "+
