@@ -7,4 +7,4 @@
   Versions 0.4.0 and 0.5.0 cannot be told apart otherwise: they have the same Go and gRPC versions, TLS settings, ALPN names and first messages. An agent reports a reason that it does not know as `NO_GRANT`.
 - **Still open:** if an allow expires while an agent of version 0.4.0 collects a batch, the agent repeats the batch with `BatchCheck`, whose reasons are exact. That call looks like the call of any generated client.
 - **Test:** `TestAgentWithoutUpgradeGetsADenialOrARefusalUnderADenyRule` and `TestReasonOfALaterVersionIsADenial`. `TestKnownIssueAgentWithoutUpgradeFailsWhenADenyRuleStartsDuringABatch` shows the open part.
-- **Cost:** commands, agents and Go programs of version 0.5.0 also get the coarser reason for a check without a context. The metrics and the decision log of the replicas keep the exact one.
+- **Cost:** commands, agents and Go programs of version 0.5.0 also get the coarser reason for a check without a context (`TestKnownIssueAgentOfFormat5GetsNoGrantUnderADenyRule`). The metrics and the decision log of the replicas keep the exact one.

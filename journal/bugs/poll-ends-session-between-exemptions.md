@@ -5,4 +5,4 @@
 - **Cause:** a check denies while its decision interval contains that boundary, and the client took that denial as final.
 - **Fix:** if the access was known to last longer, the client repeats the check after that interval, and at most 250 ms later.
 - **Test:** `TestPolledSessionEndsByADenyRuleButNotAtTheBoundaryOfAnExemption`.
-- **Cost:** while a stream is late, a new deny rule ends a session one check later. A decision interval of over 250 ms can still end a session at such a boundary.
+- **Cost:** while a stream is late, a new deny rule ends a session one check later. A decision interval of over 250 ms can still end a session at such a boundary: `TestKnownIssueWideIntervalEndsAPolledSessionBetweenTwoExemptions`.

@@ -68,3 +68,28 @@ func TestKnownIssueAgentWithoutUpgradeFailsWhenADenyRuleStartsDuringABatch(t *te
 		})
 	}
 }
+
+func TestKnownIssueAgentOfFormat5GetsNoGrantUnderADenyRule(t *testing.T) {
+	for _, previous := range listPreviousReleases(t) {
+		if previous.format != migration.Format5 {
+			continue
+		}
+		t.Run(previous.getName(), func(t *testing.T) {
+			harness.RunInParallel(t)
+			cluster := harness.StartCluster(t, devcluster.Options{RoundTrips: harness.ShortRoundTrips})
+			caller := harness.NewAgentJSONClient(t, agent.Address(filepath.Join(startPreviousAgent(t, cluster, previous), "http")))
+			check, response := harness.NewCheckRequest(t), &pb.CheckResponse{}
+			harness.NewCaller(t, harness.GRPC, cluster, "c1", cluster.Admin).RequireGrant(check)
+			harness.RequireCommand(t, "deny-rule", "put", "freeze", check.Action, check.Resource, "--ttl", "1h", "--directory", cluster.Directory)
+			harness.WaitUntil(t, func() error {
+				return caller.CallMethod(t.Context(), pb.PermissionService_Check_FullMethodName, check, response)
+			})
+			testutil.ExpectFailure(t, "the reason is NO_GRANT", func() error {
+				if response.Reason != pb.Reason_DENIED_BY_RULE {
+					return fmt.Errorf("the reason is %s, expected DENIED_BY_RULE", response.Reason)
+				}
+				return nil
+			})
+		})
+	}
+}
