@@ -138,6 +138,9 @@ func planConfiguration(
 	if !isDryRun && !slices.Contains(state.Caller.GetRoles(), "admin") {
 		return nil, fmt.Errorf(`%q needs the role "admin" to apply a file; an auditor can give --dry-run`, state.Caller.GetSubject())
 	}
+	if err := file.CheckOmittedApprovals(state); err != nil {
+		return nil, prefixErrorLines(path, err)
+	}
 	plan, err := manifest.NewPlan(state, file.Items, options)
 	if err != nil || len(plan.Changes) == 0 {
 		return plan, prefixErrorLines(path, err)

@@ -144,6 +144,10 @@ func checkRemovedRequester(w *workspace) {
 	w.applyConfiguration()
 	w.writeResources(format, `["u0"]`)
 	w.applyConfiguration("the running access of the requesters whom it removes")
+	// An entitlement that already grants at once may omit its approvals.
+	w.writeResources(strings.Replace(format, "required_approvals = 0;", "", 1), `["u0"]`)
+	w.applyConfiguration()
+	w.runTofu(exitUnchanged, "plan -detailed-exitcode")
 }
 
 func TestKnownIssueGroupCannotBeReplacedWhileAnEntitlementNamesIt(t *testing.T) {

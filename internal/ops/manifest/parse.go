@@ -37,6 +37,8 @@ type File struct {
 	// Fixtures stand for what others manage, such as the groups from SCIM. Only the assertions use them.
 	Fixtures   []Item
 	Assertions []Assertion
+	// omittedApprovals has the Spec of each entitlement that is declared without required_approvals.
+	omittedApprovals map[proto.Message]bool
 }
 
 // TimeParser converts the text of a timestamp.
@@ -48,7 +50,8 @@ type parser struct {
 	valueCount int
 	errors     errorList
 	// foldedPositions has the start of each scalar whose lines YAML joins.
-	foldedPositions map[position]bool
+	foldedPositions  map[position]bool
+	omittedApprovals map[proto.Message]bool
 }
 
 // errorList keeps the errors of the lowest lines.
@@ -85,7 +88,8 @@ func (l *errorList) joinErrors() error {
 
 // ParseFile reads YAML or JSON. It checks the structure; only a state machine can check the values.
 func ParseFile(input io.Reader, parseTime TimeParser) (*File, error) {
-	p, file := &parser{parseTime: parseTime, foldedPositions: map[position]bool{}}, &File{}
+	file := &File{omittedApprovals: map[proto.Message]bool{}}
+	p := &parser{parseTime: parseTime, foldedPositions: map[position]bool{}, omittedApprovals: file.omittedApprovals}
 	root, err := p.readDocument(input)
 	if err != nil {
 		return nil, err
@@ -246,8 +250,8 @@ func (p *parser) parseItems(kind *Kind, node *yaml.Node) (items []Item) {
 	subjects := members["subject"]
 	delete(members, "subject")
 	p.setFields(message, members)
-	if err := CheckOmittedApprovals(item); err != nil && len(members) > 0 && members["required_approvals"] == nil {
-		p.errors.addError(node.Line, "%w", err)
+	if kind == Entitlement && members["required_approvals"] == nil {
+		p.omittedApprovals[item.Spec] = true
 	}
 	if ttl := message.Descriptor().Fields().ByName("ttl"); ttl != nil && p.defaultTTL != nil &&
 		members["ttl"] == nil && members["expires_at"] == nil {

@@ -93,7 +93,9 @@ func TestFileMustStateThatAnEntitlementNeedsNoApproval(t *testing.T) {
 		"": false, ", break_glass: false": false, ", approvers: {subjects: b}": false,
 		", required_approvals: 0": true, ", break_glass: true": true,
 	} {
-		_, err := parseContent("owner: x\nentitlements: [{name: e, resource: a, actions: read, requesters: {subjects: a}" + terms + "}]")
+		file, err := parseContent("owner: x\nentitlements: [{name: e, resource: a, actions: read, requesters: {subjects: a}" + terms + "}]")
+		testutil.RequireNoError(t, err)
+		_, err = file.PlanWithFixtures(time.Now())
 		testutil.RequireEqual(t, "acceptance with the terms "+terms, err == nil, isAccepted)
 	}
 }

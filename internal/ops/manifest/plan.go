@@ -286,5 +286,8 @@ func compareKeys(a, b Item) int { return cmp.Compare(a.GetKey(), b.GetKey()) }
 func (f *File) PlanWithFixtures(now time.Time) (*Plan, error) {
 	state := newState()
 	state.Caller = &pb.WhoAmIResponse{TimeFloor: timestamppb.New(now)}
+	if err := f.CheckOmittedApprovals(state); err != nil {
+		return nil, err
+	}
 	return NewPlan(state, slices.Concat(f.Fixtures, f.Items), Options{})
 }

@@ -16,14 +16,35 @@ import (
 const (
 	entitlementEffect      = "ends its pending requests and its running access"
 	removedRequesterEffect = "ends the pending requests and the running access of the requesters whom it removes"
+	removedDelegateEffect  = "ends the delegations to the delegates whom it removes"
 )
 
-// CheckOmittedApprovals takes an item whose declaration has no required_approvals. It refuses an entitlement that would then grant at once.
-func CheckOmittedApprovals(item Item) error {
-	if definition, _ := item.Spec.(*pb.Entitlement); writekind.NeedsGrantsAtOnce(definition) {
+// CheckOmittedApprovals takes an item whose declaration has no required_approvals. It refuses an entitlement
+// that would then begin to grant at once. present is the stored object of item, or nil.
+func CheckOmittedApprovals(item Item, present proto.Message) error {
+	declared, _ := item.Spec.(*pb.Entitlement)
+	if stored, _ := present.(*pb.Entitlement); writekind.NeedsGrantsAtOnce(declared) && !writekind.NeedsGrantsAtOnce(stored) {
 		return errors.New("required_approvals is missing; require an approval, or set it to 0 to grant requests at once")
 	}
 	return nil
+}
+
+// CheckOmittedApprovals applies the function of that name to the entitlements of f, and their records in state.
+func (f *File) CheckOmittedApprovals(state *State) error {
+	var failures errorList
+	for _, item := range f.Items {
+		if !f.omittedApprovals[item.Spec] {
+			continue
+		}
+		var present proto.Message
+		if records := state.recordsByKey[item.GetKey()]; len(records) > 0 {
+			present = records[0].Spec
+		}
+		if err := CheckOmittedApprovals(item, present); err != nil {
+			failures.addError(item.Line, "%w", err)
+		}
+	}
+	return failures.joinErrors()
 }
 
 // entitlementUpdate is an update whose writes depend on the rest of the plan.
@@ -136,9 +157,7 @@ func (p entitlementUpdater) planEntitlementUpdates() {
 		}
 		kept := intersectPrincipals(present.Requesters, declared.Requesters)
 		losesRequesters := entity.CountPrincipals(kept) < entity.CountPrincipals(present.Requesters)
-		if losesRequesters {
-			update.change.Effect = removedRequesterEffect
-		}
+		update.change.Effect = describeRemovals(losesRequesters, len(omitValues(present.Delegates, declared.Delegates)) > 0)
 		declared.EntitlementId, declared.Revision = present.EntitlementId, present.Revision
 		if losesRequesters && canReachRequesters {
 			narrowed := copyDeclaredFields(present)
@@ -159,6 +178,18 @@ func (p entitlementUpdater) planEntitlementUpdates() {
 			p.needsEntitlementsFirst = true
 		}
 	}
+}
+
+// describeRemovals returns the Effect of the update of an entitlement.
+func describeRemovals(losesRequesters, losesDelegates bool) string {
+	var effects []string
+	if losesRequesters {
+		effects = append(effects, removedRequesterEffect)
+	}
+	if losesDelegates {
+		effects = append(effects, removedDelegateEffect)
+	}
+	return strings.Join(effects, ", and ")
 }
 
 // copyDeclaredFields returns stored without the fields that the cluster sets.

@@ -38,7 +38,19 @@ func (i Item) ListSubjects() (subjects []string) {
 	for _, principals := range listPrincipals(i.Spec) {
 		subjects = append(subjects, principals.GetSubjects()...)
 	}
-	return subjects
+	entitlement, _ := i.Spec.(*pb.Entitlement)
+	return append(subjects, slices.DeleteFunc(slices.Clone(entitlement.GetDelegates()), isDelegatePattern)...)
+}
+
+func isDelegatePattern(delegate string) bool { return strings.HasSuffix(delegate, "*") }
+
+// omitWithheldSubjects deletes from subjects, which are a list of item, the withheld ones that presentSubjects lacks.
+func omitWithheldSubjects(p *planner, item Item, subjects, presentSubjects []string) []string {
+	presentSubjects = slices.Sorted(slices.Values(presentSubjects))
+	return slices.DeleteFunc(subjects, func(subject string) bool {
+		_, isPresent := slices.BinarySearch(presentSubjects, subject)
+		return !isPresent && p.withholdFromSubject(item, fmt.Sprintf("the subject %s of %s", quoteIfNeeded(subject), item.GetKey()), subject)
+	})
 }
 
 // acceptReuses decides which of the reused subjects the configuration means the present user of.
@@ -200,13 +212,13 @@ func (p *planner) resolvePrincipals(item Item, present proto.Message) (_ Item, i
 	presentLists, reportedCount := listPrincipals(present), p.countReportedItems()
 	for index, principals := range listPrincipals(resolved.Spec) {
 		if principals != nil {
-			presentSubjects := slices.Sorted(slices.Values(presentLists[index].GetSubjects()))
-			principals.Subjects = slices.DeleteFunc(principals.Subjects, func(subject string) bool {
-				_, isPresent := slices.BinarySearch(presentSubjects, subject)
-				return !isPresent && p.withholdFromSubject(item, fmt.Sprintf("the subject %s of %s", quoteIfNeeded(subject), item.GetKey()), subject)
-			})
+			principals.Subjects = omitWithheldSubjects(p, item, principals.Subjects, presentLists[index].GetSubjects())
 			principals.StoredGroups = deletedGroupFilter{p}.omitDeletedGroups(item, "a group", principals.StoredGroups)
 		}
+	}
+	if entitlement, isEntitlement := resolved.Spec.(*pb.Entitlement); isEntitlement {
+		stored, _ := present.(*pb.Entitlement)
+		entitlement.Delegates = omitWithheldSubjects(p, item, entitlement.Delegates, stored.GetDelegates())
 	}
 	if group, _ := resolved.Spec.(*pb.Group); p.state.provisionedKeys[item.GetKey()] && present != nil {
 		group.Admins = cmp.Or(group.Admins, &pb.Principals{})

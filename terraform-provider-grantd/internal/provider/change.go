@@ -53,6 +53,23 @@ func (r *itemResource) decodeItem(declaration tftypes.Value) (manifest.Item, err
 	return item, decodeObject(declaration, item.Spec.ProtoReflect())
 }
 
+// checkOmittedApprovals refuses a declaration without required_approvals, unless prior already grants at once. prior can be null.
+func (r *itemResource) checkOmittedApprovals(declaration, prior tftypes.Value) error {
+	attributes := copyAttributes(declaration)
+	if r.kind != manifest.Entitlement || !attributes["required_approvals"].IsNull() || !attributes["break_glass"].IsKnown() {
+		return nil
+	}
+	item, err := r.decodeItem(declaration)
+	if err != nil {
+		return err
+	}
+	if prior.IsNull() {
+		return manifest.CheckOmittedApprovals(item, nil)
+	}
+	present, err := r.decodeItem(prior)
+	return cmp.Or(err, manifest.CheckOmittedApprovals(item, present.Spec))
+}
+
 // comparison is the difference between a declared item and the cluster.
 type comparison struct {
 	item, prior manifest.Item

@@ -185,6 +185,8 @@ func (r *itemResource) ModifyPlan(ctx context.Context, request resource.ModifyPl
 	prior, declaration := request.State.Raw, request.Config.Raw
 	if request.Plan.Raw.IsNull() {
 		declaration = prior
+	} else if r.reportError(&response.Diagnostics, "plan", r.checkOmittedApprovals(declaration, prior)) {
+		return
 	}
 	// The second plan of a replacement has no prior state, but the memory of the first.
 	memory := loadMemory(ctx, request.Private, prior)

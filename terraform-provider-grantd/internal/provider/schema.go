@@ -77,10 +77,6 @@ func parseTime(text string) (time.Time, error) {
 // validateKnownAttributes gives a placeholder to each unknown attribute of item, and then accepts only an error about a known one.
 func validateKnownAttributes(declaration tftypes.Value, item manifest.Item) error {
 	attributes, message := copyAttributes(declaration), item.Spec.ProtoReflect()
-	if err := manifest.CheckOmittedApprovals(item); err != nil && attributes["required_approvals"].IsNull() &&
-		attributes["break_glass"].IsKnown() {
-		return err
-	}
 	for _, field := range manifest.ListFields(message.Descriptor()) {
 		if attributes[field.TextName()].IsFullyKnown() || manifest.IsObject(field) {
 			continue
