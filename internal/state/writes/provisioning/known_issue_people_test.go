@@ -39,3 +39,12 @@ func TestKnownIssueUsersWithALinkStayOnePersonAfterACorrectedExternalID(t *testi
 	putActiveUser(f, "v", "100002", "bob", 1)
 	expectKnownIssue(t, "both users are still one person", getPerson(f, "ann").PersonId == getPerson(f, "bob").PersonId)
 }
+
+func TestKnownIssueDeletedUserStaysInThePersonAfterACorrectedExternalID(t *testing.T) {
+	f := statetest.NewFixture(t)
+	putActiveUser(f, "u", "100001", "ann", 0)
+	putActiveUser(f, "v", "100001", "bob", 0)
+	f.RunWrite("admin", deletionFormat, "u")
+	putActiveUser(f, "v", "100002", "bob", 1)
+	expectKnownIssue(t, "both users are still one person", getPerson(f, "ann").PersonId == getPerson(f, "bob").PersonId)
+}
