@@ -63,9 +63,12 @@ func (s *diagnosisState) explainClockFailure(status *pb.GetStatusResponse, hasQu
 		if status.GetStepRecoverySubject() != "" {
 			commands = "`grantd recover confirm-disks`, and then " + commands
 		}
-		return "witnesses_stepped",
-			"These witnesses stepped together, so the cluster refuses until they step back or an admin accepts their time.",
-			"Compare their time with an independent source. If it is wrong, correct it, and the cluster resumes by itself. " +
+		effect, resumption := "the cluster refuses until they step back or an admin accepts their time.", "the cluster resumes by itself. "
+		if s.ReadyCount > 0 {
+			effect, resumption = "their nodes refuse, while the other nodes serve with the time from before the step.", "their nodes resume. "
+		}
+		return "witnesses_stepped", "These witnesses stepped together, so " + effect,
+			"Compare their time with an independent source. If it is wrong, correct it, and " + resumption +
 				"If it is right, and no machine was resumed from a snapshot, run " + commands + runbook
 	case reason == apierror.ClockDisagreement && clockCause != evidence.CauseStep && (hasQuorumStepped || hasMajorityEvidence(status)):
 		return "", "", ""

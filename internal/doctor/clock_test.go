@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/model/evidence"
 )
 
 func TestDiagnoseAnIntervalThatCoversAStep(t *testing.T) {
@@ -19,6 +21,20 @@ func TestDiagnoseAnIntervalThatCoversAStep(t *testing.T) {
 		findings := Diagnose(input).Findings
 		if len(findings) != expectedCount || expectedCount > 0 && findings[0].Code != "step_unconfirmed" {
 			t.Errorf("a step of %v yields the findings %v, expected step_unconfirmed %d times", step, findings, expectedCount)
+		}
+	}
+}
+
+func TestSteppedWitnessesStopTheClusterOnlyIfNoNodeIsReady(t *testing.T) {
+	for stepCount, expected := range map[int]string{stepQuorum: "the other nodes serve", 5: "the cluster refuses"} {
+		input := newHealthyInput()
+		for _, observation := range input.Observations[:stepCount] {
+			observation.Status.Ready = false
+			observation.Status.Error = evidence.NewRefusal(apierror.ClockDisagreement, evidence.CauseStep, "message").ToProto()
+		}
+		findings := Diagnose(input).Findings
+		if len(findings) != 1 || findings[0].Code != "witnesses_stepped" || !strings.Contains(findings[0].Cause, expected) {
+			t.Errorf("%d stepped witnesses yield the findings %v, expected witnesses_stepped with %q", stepCount, findings, expected)
 		}
 	}
 }
