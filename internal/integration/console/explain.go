@@ -78,10 +78,12 @@ func showExplanation(p *page) error {
 // newExplanationView selects the cause that concerns the subject. Only an auditor sees what a group got after the subject had left it.
 func newExplanationView(response *pb.ExplainResponse, canAudit bool) *explanationView {
 	view := &explanationView{ExplainResponse: response, Cause: response.GetDecision().GetReason()}
-	isDecidingHidden := !canAudit && len(response.Candidates) > 0 && isAfterMembership(response.Candidates[0])
 	if !canAudit {
 		response.Candidates = slices.DeleteFunc(response.Candidates, isAfterMembership)
 	}
+	decidingID, hasEnded := response.GetDecision().GetGrantId(), view.Cause == pb.Reason_REVOKED || view.Cause == pb.Reason_EXPIRED
+	isDecidingHidden := !canAudit && hasEnded && decidingID != "" &&
+		(len(response.Candidates) == 0 || response.Candidates[0].Chain[0].GetGrantId() != decidingID)
 	isFailedEveryoneGrant := func(c *pb.ExplainedGrant) bool {
 		return isEveryoneGrant(c.Chain[0]) && (c.Reason == pb.Reason_CONDITION_FAILED || c.Reason == pb.Reason_CONTEXT_MISSING)
 	}

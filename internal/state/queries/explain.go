@@ -149,6 +149,7 @@ func NewCheckResponse(decision model.Decision, index uint64, interval model.Inte
 }
 
 // findCandidates puts the deciding grant first, even if the search ends before reaching it.
+// A caller that may explain only its own checks gets no grant that began after its path had ended.
 func (e *explainer) findCandidates(deciding model.ID) (candidates []candidate, isTruncated bool) {
 	isComplete := e.walkCoveringGrants(true, func(g entity.Grant, membership index.Access) {
 		if g.ID != deciding {
@@ -159,7 +160,19 @@ func (e *explainer) findCandidates(deciding model.ID) (candidates []candidate, i
 	if g, exists := e.view.Grants.FindGrant(deciding); exists {
 		candidates = slices.Insert(candidates, 0, e.evaluateCandidate(g, e.findPathTo(g.Subject)))
 	}
+	if !e.summary.Access.IsAuthorized(e.caller, access.ExplainAnyCheck, model.Pattern{Text: e.query.Resource}) {
+		candidates = slices.DeleteFunc(candidates, e.isAfterMembership)
+	}
 	return candidates[:min(len(candidates), maxCandidateCount)], !isComplete || len(candidates) > maxCandidateCount
+}
+
+// isAfterMembership reports whether the grant of c began only after a membership on its path had ended for good.
+func (e *explainer) isAfterMembership(c candidate) bool {
+	return hasEnded(c.membership.Reason) && slices.ContainsFunc(c.membership.Path, func(link index.Link) bool {
+		revokedIndex := e.view.Grants.GetRevokedIndex(link.ID)
+		return revokedIndex != 0 && c.ID.GetIndex() > revokedIndex ||
+			link.ExpiresAt <= getMaxFinalExpiry(e.Reader) && c.GetValidity().NotBefore > link.ExpiresAt
+	})
 }
 
 // compareCandidates orders by relevance, and then newest first. Among those that allow, the one
