@@ -112,7 +112,7 @@ func TestPagesAccountForPoliciesAndPeople(t *testing.T) {
 		"denied grant of a group": {[]string{staffGroup, staffGrant, oncallGroup, freezeRule}, testAdmin, "group?group=staff",
 			[]string{freezeCause + ", except to members of oncall"}},
 		"denied grant of an own group": {[]string{staffGroup, staffGrant, aliceInStaff, oncallGroup, freezeRule}, "alice", "group?group=staff",
-			[]string{freezeCause, "refused ends at"}},
+			[]string{freezeCause + " (for you)", "!refused ends at"}},
 		"deletion of a group": {[]string{oncallGroup, freezeRule, oncallCondition}, testAdmin, "group/delete?group=oncall",
 			[]string{"deny rule freeze", "condition on-duty", "never holds"}},
 		"removal from a nested group": {[]string{oncallGroup, staffGroup, staffInOncall, freezeRule, oncallCondition}, testAdmin,

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
 )
 
@@ -33,7 +34,7 @@ func showAccess(p *page) error {
 	if err != nil {
 		return err
 	}
-	everyoneGrants, err := p.policies.listEveryoneGrants()
+	everyoneGrants, err := p.records.listGrants(&pb.ListGrantsRequest{Group: model.EveryoneGroup}, pageSize+1)
 	if err != nil {
 		return err
 	}

@@ -3,14 +3,21 @@ package console
 import (
 	"slices"
 	"strings"
+	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/state/entity"
 )
 
-// maxRestrictionExplanationCount bounds the Explain calls of one page.
-const maxRestrictionExplanationCount = 20
+const (
+	// maxRestrictionExplanationCount and maxRestrictionExplanationDuration bound the Explain calls of one page.
+	// Each call can take a quorum round.
+	maxRestrictionExplanationCount    = 20
+	maxRestrictionExplanationDuration = 3 * time.Second
+	// maxPatternLookupCount bounds the lookups of single patterns that a page makes before it reads all of the caller's accesses.
+	maxPatternLookupCount = 2
+)
 
 // restriction is what deny rules and conditions take from an active grant.
 type restriction struct {
@@ -18,6 +25,8 @@ type restriction struct {
 	Causes []string
 	// IsRefused means that the grant allows nothing now.
 	IsRefused bool
+	// IsIncomplete means that deny rules which the caller may not read can apply.
+	IsIncomplete bool
 }
 
 // restrictionFinder finds the restrictions of the grants on one page.
@@ -25,24 +34,54 @@ type restrictionFinder struct {
 	*page
 	restrictionsByGrantID map[string]restriction
 	explanationCount      int
+	explanationDuration   time.Duration
+	patternLookupCount    int
 }
 
-// FindRestriction returns the zero value for a grant that is not active, or whose restrictions the caller may not read.
+// FindRestriction returns the zero value for a grant that is not active.
 func (p *page) FindRestriction(g *pb.Grant) restriction {
 	f := p.restrictions
 	result, isCached := f.restrictionsByGrantID[g.GetGrantId()]
 	if isCached || p.GetGrantState(g) != "active" {
 		return result
 	}
-	if g.GetSubject() == p.Caller.GetSubject() || p.Name == "access" || !p.GetAuthority().CanListDenyRules() {
+	switch {
+	case g.GetSubject() == p.Caller.GetSubject() || p.Name == "access":
 		result = f.findOwnRestriction(g)
-	} else {
+	case p.GetAuthority().CanAudit(g.GetResource()) || p.GetAuthority().CanIssue(g.GetResource()):
 		result = f.findDefinedRestriction(g)
+	default:
+		result = f.findPartialRestriction(g)
 	}
 	f.restrictionsByGrantID[g.GetGrantId()] = result
 	return result
 }
 
+// findPartialRestriction is for a grant to others, or to a group, that the caller's scopes do not cover.
+// The caller's own result does not prove that the grant refuses other subjects.
+func (f *restrictionFinder) findPartialRestriction(g *pb.Grant) restriction {
+	if f.GetAuthority().CanListDenyRules() {
+		if defined := f.findDefinedRestriction(g); len(defined.Causes) > 0 {
+			defined.IsIncomplete = !defined.IsRefused
+			return defined
+		}
+	}
+	own := f.findOwnRestriction(g)
+	for index := range own.Causes {
+		own.Causes[index] += " (for you)"
+	}
+	own.IsRefused = false
+	return own
+}
+
+func (f *restrictionFinder) hasUnreadableSet(g *pb.Grant) bool {
+	return slices.ContainsFunc(g.GetActionSets(), func(name string) bool {
+		set, _ := f.records.fetchActionSet(name)
+		return set == nil
+	})
+}
+
+// listGrantedActions omits the actions of a set that the caller cannot read.
 func (f *restrictionFinder) listGrantedActions(g *pb.Grant) []string {
 	actions := slices.DeleteFunc(slices.Clone(g.GetActions()), func(action string) bool { return slices.Contains(g.GetLostActions(), action) })
 	for _, name := range g.GetActionSets() {
@@ -78,16 +117,33 @@ func newSamplePath(pattern string) string {
 	return strings.Join(segments, "/")
 }
 
-// findOwnRestriction compares g with the caller's effective access, which needs no role. It finds nothing for a grant of others.
+// findOwnAccess returns what the caller gets from g, or nil. isKnown is false if the lookup failed or was truncated.
+func (f *restrictionFinder) findOwnAccess(g *pb.Grant) (access *pb.Access, isKnown bool) {
+	searchAccesses := func(accesses list[*pb.Access], err error) (*pb.Access, bool) {
+		if index := slices.IndexFunc(accesses.Items, func(a *pb.Access) bool { return a.GetGrantId() == g.GetGrantId() }); index >= 0 {
+			return accesses.Items[index], true
+		}
+		return nil, err == nil && accesses.NextPageToken == ""
+	}
+	if access, isKnown = searchAccesses(f.policies.listFirstOwnAccesses()); isKnown {
+		return access, true
+	}
+	if f.patternLookupCount++; f.patternLookupCount <= maxPatternLookupCount {
+		fetchPage := f.records.newAccessFetcher(f.Caller.GetSubject(), "", g.GetResource(), nil)
+		if access, isKnown = searchAccesses(fetchList("", maxListedCount, fetchPage)); isKnown {
+			return access, true
+		}
+	}
+	return searchAccesses(f.policies.listOwnAccesses())
+}
+
+// findOwnRestriction compares g with the caller's effective access, which needs no role. It finds no cause for a grant of others.
 func (f *restrictionFinder) findOwnRestriction(g *pb.Grant) (result restriction) {
 	if g.GetSubject() != "" && g.GetSubject() != f.Caller.GetSubject() {
-		return result
+		return restriction{IsIncomplete: true}
 	}
-	accesses, err := f.policies.listOwnAccesses()
-	var access *pb.Access
-	if index := slices.IndexFunc(accesses.Items, func(a *pb.Access) bool { return a.GetGrantId() == g.GetGrantId() }); index >= 0 {
-		access = accesses.Items[index]
-	} else if err != nil || accesses.NextPageToken != "" {
+	access, isKnown := f.findOwnAccess(g)
+	if !isKnown {
 		return restriction{Causes: []string{"whether a deny rule or a condition refuses it is unknown"}}
 	}
 	for _, exclusion := range access.GetExclusions() {
@@ -97,6 +153,9 @@ func (f *restrictionFinder) findOwnRestriction(g *pb.Grant) (result restriction)
 	if len(refused) > 0 {
 		causes := f.explainRefusal(g, refused)
 		result.Causes, result.IsRefused = append(result.Causes, causes...), access == nil && len(causes) > 0
+		result.IsIncomplete = len(causes) == 0 && g.GetSubject() == ""
+	} else if access == nil {
+		result.IsIncomplete = f.hasUnreadableSet(g)
 	}
 	return result
 }
@@ -105,12 +164,15 @@ func (f *restrictionFinder) findOwnRestriction(g *pb.Grant) (result restriction)
 // It returns nil unless a deny rule or a condition is the cause.
 func (f *restrictionFinder) explainRefusal(g *pb.Grant, refused []string) (causes []string) {
 	var response *pb.ExplainResponse
-	if f.explanationCount++; f.explanationCount <= maxRestrictionExplanationCount {
+	if f.explanationCount++; f.explanationCount <= maxRestrictionExplanationCount &&
+		f.explanationDuration < maxRestrictionExplanationDuration {
 		check := &pb.CheckRequest{Subject: f.Caller.GetSubject(), Action: refused[0], Resource: newSamplePath(g.GetResource())}
 		if check.Action == model.AllActions {
 			check.Action = unnamedAction
 		}
+		startedAt := time.Now()
 		response, _ = f.permissions.Explain(f.request.Context(), check) // After a failure, the cause has no name.
+		f.explanationDuration += time.Since(startedAt)
 	}
 	index := slices.IndexFunc(response.GetCandidates(), func(c *pb.ExplainedGrant) bool { return c.Chain[0].GetGrantId() == g.GetGrantId() })
 	if index < 0 {
@@ -141,12 +203,18 @@ func (f *restrictionFinder) findDefinedRestriction(g *pb.Grant) (result restrict
 	if rulesError != nil {
 		result.Causes = []string{"whether a deny rule refuses it is unknown"}
 	}
-	granted := f.listGrantedActions(g)
+	granted, hasUnreadableSet := f.listGrantedActions(g), f.hasUnreadableSet(g)
 	remaining := slices.Clone(granted)
 	for _, rule := range rules.Items {
 		pattern, denied := model.NewPattern(rule.GetResource()), intersectActions(granted, rule.GetActions())
-		if len(denied) == 0 || !pattern.Intersects(getGrantPattern(g)) || rule.GetNotBefore().AsTime().After(f.Now) ||
+		if !pattern.Intersects(getGrantPattern(g)) || rule.GetNotBefore().AsTime().After(f.Now) ||
 			slices.Contains(rule.GetExceptGroups(), g.GetGroup()) {
+			continue
+		}
+		if len(denied) == 0 {
+			if hasUnreadableSet {
+				result.Causes = append(result.Causes, "deny rule "+rule.GetName()+" may deny actions of a set that you may not read")
+			}
 			continue
 		}
 		cause := describeDenial(rule.GetName(), denied, rule.GetResource())
@@ -159,7 +227,7 @@ func (f *restrictionFinder) findDefinedRestriction(g *pb.Grant) (result restrict
 	}
 	brokenConditions := f.describeBrokenConditions(g)
 	result.Causes = append(result.Causes, brokenConditions...)
-	result.IsRefused = len(granted) > 0 && len(remaining) == 0 || len(brokenConditions) > 0
+	result.IsRefused = len(granted) > 0 && len(remaining) == 0 && !hasUnreadableSet || len(brokenConditions) > 0
 	return result
 }
 
