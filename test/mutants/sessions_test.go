@@ -109,8 +109,8 @@ var sessionMutants = []mutant{
 			{"state/index/continuous.go", "slices.Clone(record.getPath())", "slices.Clone(record.getPath()[:0])"},
 		},
 		testPackage:     "server/session",
-		scenario:        "TestUpdatesAgreeWithChecksAfterRandomWrites",
-		expectedFailure: "the session of",
+		scenario:        "TestRemovalOfTheDelegatorFromItsGroupShortensASession",
+		expectedFailure: "expiry is",
 	},
 	{
 		name: "a session misses the removal of a membership",

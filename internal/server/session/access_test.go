@@ -317,6 +317,24 @@ func TestChangeDuringAnEvaluationQueuesTheSessionAgain(t *testing.T) {
 	testutil.RequireEqual(t, "queued session count", len(taken), 1)
 }
 
+func TestRemovalOfTheDelegatorFromItsGroupShortensASession(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		f.RunWrite("admin", `create_group {group: "oncall"}`)
+		f.RunWrite("admin", `add_member {group: "oncall" subject: "alice" ttl {seconds: 600}}`)
+		root := f.RunWrite("admin", `grant {group: "oncall" resource: "docs/a" actions: "read" ttl {seconds: 600} delegation_depth: 1}`).Grant
+		delegation := f.RunWrite("alice",
+			`delegate {parent_grant_id: %q subject: "bob" resource: "docs/a" actions: "read" ttl {seconds: 500}}`, root.GrantId).Grant
+		own := f.IssueGrant("bob", 10*time.Second)
+		f.replicateWrites()
+		s := f.openStream("bob")
+		s.sendRequest(newRegistration(1, "bob", "docs/a"))
+		s.requireExpiry(delegation)
+		f.RunWrite("admin", `remove_member {group: "oncall" subject: "alice"}`)
+		f.replicateWrites()
+		s.requireExpiry(own)
+	})
+}
+
 func TestMembershipOfTheDelegatorExtendsASession(t *testing.T) {
 	runWithFixture(t, func(f *fixture) {
 		f.RunWrite("admin", `create_group {group: "oncall"}`)
