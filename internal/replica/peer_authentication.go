@@ -14,9 +14,9 @@ import (
 )
 
 const (
-	// peerAuthenticationTimeout bounds the delay that a silent peer adds to a status during an outage.
+	// peerAuthenticationTimeout bounds both the wait for other transfers of statuses, and the wait for a silent peer.
 	peerAuthenticationTimeout = time.Second
-	// peerVerdictLifetime bounds the rate at which one credential can make the replica connect to its peers.
+	// peerVerdictLifetime bounds the rate at which one credential, or all while no voter is ready, can make the replica connect to its peers.
 	peerVerdictLifetime = time.Second
 )
 
@@ -28,15 +28,33 @@ func (r *Replica) AuthenticateByPeers(caller *wire.Caller) *apierror.Error {
 	encoded, _ := caller.MarshalVT() // The generated encoder has no failing case for this message.
 	getVerdict, _ := r.peerVerdicts.LoadOrStore(string(encoded), sync.OnceValue(func() *apierror.Error {
 		defer time.AfterFunc(peerVerdictLifetime, func() { r.peerVerdicts.Delete(string(encoded)) })
-		return r.fetchVerdict(caller)
+		return r.peerStatuses.fetchVerdict(func() *pb.GetStatusResponse { return r.askVoters(caller) })
 	}))
 	return getVerdict.(func() *apierror.Error)()
 }
 
-func (r *Replica) fetchVerdict(caller *wire.Caller) *apierror.Error {
-	// A peer ends its transfer of a status when this node requests another.
-	r.peerStatuses.mutex.Lock()
-	defer r.peerStatuses.mutex.Unlock()
+// fetchVerdict returns the refusal in the result of askVoters. It returns nil without that call if
+// no voter was ready within peerVerdictLifetime, or if other transfers take more than peerAuthenticationTimeout.
+func (e *peerStatusExchange) fetchVerdict(askVoters func() *pb.GetStatusResponse) *apierror.Error {
+	select {
+	case e.semaphore <- struct{}{}:
+		defer func() { <-e.semaphore }()
+	case <-time.After(peerAuthenticationTimeout):
+		return nil
+	}
+	if time.Since(e.noReadyVoterAt) < peerVerdictLifetime {
+		return nil
+	}
+	response := askVoters()
+	if response == nil {
+		e.noReadyVoterAt = time.Now()
+		return nil
+	}
+	return apierror.FromProto(response.Error)
+}
+
+// askVoters returns the first response of a ready voter about caller, or nil.
+func (r *Replica) askVoters(caller *wire.Caller) *pb.GetStatusResponse {
 	var transfers sync.WaitGroup
 	defer transfers.Wait()
 	ctx, cancel := context.WithTimeout(r.ctx, peerAuthenticationTimeout)
@@ -51,7 +69,7 @@ func (r *Replica) fetchVerdict(caller *wire.Caller) *apierror.Error {
 	}
 	for range requestCount {
 		if status := (&pb.GetStatusResponse{}); status.UnmarshalVT(<-responses) == nil && status.Ready {
-			return apierror.FromProto(status.Error)
+			return status
 		}
 	}
 	return nil

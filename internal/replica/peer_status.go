@@ -26,10 +26,13 @@ const (
 type peerStatusExchange struct {
 	getOwnStatus atomic.Pointer[func() *pb.GetStatusResponse]
 
-	// mutex guards the remaining fields. It is held during a collection, so that concurrent callers share one.
-	mutex           sync.Mutex
+	// semaphore has the capacity 1, and guards the remaining fields. It is held during transfers, so that concurrent
+	// callers share one collection, and because a peer ends its transfer of a status when this node requests another.
+	semaphore       chan struct{}
 	encodedStatuses [][]byte
 	collectedAt     time.Time
+	// noReadyVoterAt is the end of the last authentication that no ready voter has answered.
+	noReadyVoterAt time.Time
 }
 
 // ServeStatus makes the replica answer the CollectPeerStatuses of its peers with the result of getStatus.
@@ -52,8 +55,8 @@ func (r *Replica) writeStatus(writer io.Writer) error {
 // CollectPeerStatuses returns the statuses of the reachable peers that answer within peerStatusTimeout.
 func (r *Replica) CollectPeerStatuses() (statuses []*pb.GetStatusResponse) {
 	exchange := &r.peerStatuses
-	exchange.mutex.Lock()
-	defer exchange.mutex.Unlock()
+	exchange.semaphore <- struct{}{}
+	defer func() { <-exchange.semaphore }()
 	if time.Since(exchange.collectedAt) > maxPeerStatusAge {
 		own := r.GetStatus()
 		exchange.encodedStatuses = make([][]byte, len(own.GetNodes()))

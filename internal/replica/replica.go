@@ -143,6 +143,7 @@ func Start(options Options) (*Replica, error) {
 
 	r := &Replica{witness: options.Witness, markFile: options.MarkFile, disk: disk, logger: options.Logger, archive: options.Archive}
 	r.config = options.Config
+	r.peerStatuses.semaphore = make(chan struct{}, 1)
 	r.ctx, r.cancel = context.WithCancelCause(context.Background())
 	r.waiters = waiters.NewSet(func() check.WaitState { return r.node.GetView().GetWaitState() }, r.requestRound)
 	r.submissions = coalesce.NewQueue(submissionInterval, r.runEvents)
