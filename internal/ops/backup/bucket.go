@@ -77,6 +77,8 @@ func (u *uploader) checkNewestGeneration(localNumbers []int) error {
 		if err != nil || isSameHistory && (!isLocal || isSameBackup) {
 			return err
 		}
+	} else if number <= readLastGenerationNumber(u.directory) {
+		return fmt.Errorf("the directory has lost %s, so the upload waits for the next backup", getGenerationName(number))
 	}
 	return fmt.Errorf(
 		"%s of cluster %q is from another directory: %w",
@@ -86,11 +88,11 @@ func (u *uploader) checkNewestGeneration(localNumbers []int) error {
 	)
 }
 
-// continueBucket requires that first, the directory's first backup, has the adopted history.
+// continueBucket requires that first, the directory's first backup, has the history of adopted.
 // Only then it downloads the last audit segment before any recent gap, so that the directory fetches only the later records.
-func (f *follower) continueBucket(first Description) error {
-	if f.adopted.HistoryID != first.HistoryID || f.adopted.ClusterID != first.ClusterID {
-		return fmt.Errorf("%s has another history, of cluster %q: %w", f.Upload, f.adopted.ClusterID, errForeignPrefix)
+func (f *follower) continueBucket(adopted, first Description) error {
+	if adopted.HistoryID != first.HistoryID || adopted.ClusterID != first.ClusterID {
+		return fmt.Errorf("%s has another history, of cluster %q: %w", f.Upload, adopted.ClusterID, errForeignPrefix)
 	}
 	remote := f.uploader.bucket.Join(auditarchive.DirectoryName)
 	entries, err := remote.ReadDir(".")

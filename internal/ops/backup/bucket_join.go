@@ -24,7 +24,10 @@ func (f *follower) joinBucket(ctx context.Context) error {
 	if _, err := os.Stat(markerPath); f.current != nil && errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	number, newest, err := f.uploader.readNewestManifest()
+	number, newest, _, err := f.readBucket()
+	if isPermanentError(err) {
+		return err
+	}
 	if err != nil {
 		if markerError := durable.WriteFile(markerPath, strings.NewReader("")); markerError != nil {
 			return markerError
@@ -48,7 +51,24 @@ func (f *follower) joinBucket(ctx context.Context) error {
 	return durable.RemoveFileIfPresent(markerPath)
 }
 
-// waitForBucket copies the log and takes backups until it can return the results of readNewestManifest.
+// readBucket returns the results of readNewestManifest, and runs continueBucket for the directory's first generation.
+// isContinued is false if the bucket has a generation and the directory has none.
+func (f *follower) readBucket() (number int, newest manifest, isContinued bool, err error) {
+	if number, newest, err = f.uploader.readNewestManifest(); err != nil || number == 0 {
+		return number, newest, err == nil, err
+	}
+	numbers, err := listGenerations(os.DirFS(f.Directory))
+	if err != nil || len(numbers) == 0 {
+		return number, newest, false, err
+	}
+	first, err := readManifest(os.DirFS(getGenerationPath(f.Directory, numbers[0])))
+	if err == nil {
+		err = f.continueBucket(newest.Backup, first.Backup)
+	}
+	return number, newest, err == nil, err
+}
+
+// waitForBucket copies the log and takes backups until readBucket reports isContinued, and returns its results.
 func (f *follower) waitForBucket(ctx context.Context) (number int, newest manifest, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -56,7 +76,8 @@ func (f *follower) waitForBucket(ctx context.Context) (number int, newest manife
 	f.startCopying(ctx, group)
 	group.Go(func() error {
 		return f.repeatStep(ctx, "list the bucket", func(context.Context) (err error) {
-			if number, newest, err = f.uploader.readNewestManifest(); err == nil {
+			var isContinued bool
+			if number, newest, isContinued, err = f.readBucket(); isContinued {
 				cancel()
 			}
 			return err
@@ -73,13 +94,9 @@ func (f *follower) renumberGenerations() error {
 	if err != nil || len(numbers) == 0 {
 		return err
 	}
-	first, err := readManifest(os.DirFS(getGenerationPath(f.Directory, numbers[0])))
-	if err == nil {
-		err = f.continueBucket(first.Backup)
-	}
 	offset := f.adoptedNumber + 1 - numbers[0]
-	if err != nil || offset <= 0 {
-		return err
+	if offset <= 0 {
+		return nil
 	}
 	for _, number := range slices.Backward(numbers) {
 		if err := durable.RenameFile(getGenerationPath(f.Directory, number), getGenerationPath(f.Directory, number+offset)); err != nil {

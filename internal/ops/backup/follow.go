@@ -223,13 +223,21 @@ func (f *follower) openNewestGeneration() error {
 		return err
 	}
 	newest, err := openGeneration(getGenerationPath(f.Directory, numbers[len(numbers)-1]))
-	if err == nil {
-		f.current.closeLog()
-		f.current, f.historyID, f.backupCause = newest, newest.Backup.HistoryID, ""
-		f.currentNumber = numbers[len(numbers)-1]
-		f.firstContinuedNumber = cmp.Or(f.firstContinuedNumber, f.currentNumber)
+	if err != nil {
+		return err
 	}
-	return err
+	f.current.closeLog()
+	f.current, f.historyID, f.backupCause = newest, newest.Backup.HistoryID, ""
+	f.currentNumber = numbers[len(numbers)-1]
+	f.firstContinuedNumber = cmp.Or(f.firstContinuedNumber, f.currentNumber)
+	if lastNumber := readLastGenerationNumber(f.Directory); lastNumber > f.currentNumber {
+		f.backupCause, f.firstContinuedNumber = "the last generation is missing", f.currentNumber+1
+	} else if lastNumber < f.currentNumber {
+		if err := writeLastGenerationNumber(f.Directory, f.currentNumber); err != nil {
+			f.Logger.Warn("cannot record the number of the last generation", "error", err)
+		}
+	}
+	return nil
 }
 
 // copyLog extends the current generation, and decides whether a new one is due.
@@ -363,7 +371,7 @@ func (f *follower) publishGeneration(ctx context.Context, next *generation, path
 		)
 	}
 	if f.current == nil && f.adopted != nil {
-		if err := f.continueBucket(next.Backup); err != nil {
+		if err := f.continueBucket(*f.adopted, next.Backup); err != nil {
 			return err
 		}
 	}
@@ -371,7 +379,7 @@ func (f *follower) publishGeneration(ctx context.Context, next *generation, path
 	if err != nil {
 		return err
 	}
-	number := slices.Max(append(numbers, f.adoptedNumber, f.currentNumber)) + 1
+	number := slices.Max(append(numbers, f.adoptedNumber, f.currentNumber, readLastGenerationNumber(f.Directory))) + 1
 	if err := os.Rename(path, getGenerationPath(f.Directory, number)); err != nil {
 		return err
 	}

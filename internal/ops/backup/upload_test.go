@@ -73,6 +73,8 @@ func TestUpload(t *testing.T) {
 		"a new directory fills an audit gap":        checkAuditGapIsFilled,
 		"a lost manifest stops no upload":           checkLostManifest,
 		"a deleted generation stops no upload":      checkDeletedGeneration,
+		"a generation is deleted between two runs":  checkGenerationDeletedBetweenRuns,
+		"a new directory outlasts a second outage":  checkNewDirectoryDuringSecondOutage,
 		"another cluster is refused":                checkOtherCluster,
 		"a late completion replaces no part":        checkLateCompletion,
 		"only a stored index is reported":           checkCopiedIndex,
@@ -189,6 +191,47 @@ func checkDeletedGeneration(s *uploadScenario) {
 	s.issueGrant("alice")
 	s.requireUpload()
 	s.requireCurrentCopy(s.options.Directory, 1, 3)
+}
+
+func checkGenerationDeletedBetweenRuns(s *uploadScenario) {
+	options := s.options
+	s.options.BackupInterval = time.Nanosecond
+	s.requireUpload()
+	s.options = options
+	testutil.RequireNoError(s, os.RemoveAll(getGenerationPath(s.options.Directory, 2)))
+	// In the continuous mode, an upload can precede the next backup.
+	f := s.newFollower()
+	err := f.uploadLog(s.Context())
+	f.current.closeLog()
+	requireErrorText(s.T, err, "waits for the next backup")
+	testutil.RequireEqual(s, "the error is permanent", isPermanentError(err), false)
+	s.issueGrant("alice")
+	s.requireUpload()
+	s.requireCurrentCopy(s.options.Directory, 1, 3)
+}
+
+// The storage returns the manifest, but refuses to list the audit archive until the follower has copied the log again.
+func checkNewDirectoryDuringSecondOutage(s *uploadScenario) {
+	s.sealAuditSegment("alice")
+	s.requireUpload()
+	s.options.Directory = s.TempDir()
+	s.server.SetRefusal(func(*http.Request) bool { return true })
+	requireErrorText(s.T, s.follow(), "s3://"+objectstoretest.Bucket)
+	s.server.SetRefusal(func(request *http.Request) bool { return strings.Contains(request.URL.RawQuery, "audit.archive") })
+	ctx, cancel := context.WithTimeout(s.Context(), time.Minute)
+	defer cancel()
+	options := s.options
+	options.Once = false
+	testutil.RequireNoError(s, Follow(ctx, interceptedCluster{testVoter: s.testVoter,
+		afterRead: func(request *pb.ReadLogSegmentRequest, _ *pb.ReadLogSegmentResponse) error {
+			if s.server.SetRefusal(nil); !request.UploadIsFailing {
+				cancel()
+			}
+			return nil
+		}}, options))
+	s.requireUpload()
+	s.requireCurrentCopy(s.options.Directory, 2)
+	s.requireSameAuditLog(s.options.Upload, "alice")
 }
 
 func checkLostManifest(s *uploadScenario) {
