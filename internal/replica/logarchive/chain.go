@@ -90,6 +90,9 @@ func (s *search) findChain(sources []Source) (*Chain, error) {
 		}
 		filesBySource[index] = s.addFiles(files)
 	}
+	if lowering := findLastLowering(s.files); s.followsLowering(lowering) {
+		s.FloorLowering = lowering
+	}
 	selectChain := s.selectOnlyChain
 	if query.End != nil && query.End.Time != 0 {
 		selectChain = s.selectChainByTime
@@ -165,6 +168,33 @@ func (s *search) precedesState(f *file) bool {
 	}
 	return f.getFloor() < s.Floor || f.getFloor() == s.Floor && f.last.Index < s.Start.Index || f.last == s.Start ||
 		f.lastHeader.ClusterId != s.ClusterID && f.precedesLowering(s.FloorLowering)
+}
+
+// followsLowering reports whether the state lacks lowering because it is of a later restore of an earlier backup, and not of the wrong time.
+// That requires the restore entry of the state's cluster, and a first segment after it whose floor follows lowering.
+func (s *search) followsLowering(lowering *wire.FloorLowering) bool {
+	if lowering.GetLoweredUnixNanos() <= s.FloorLowering.GetLoweredUnixNanos() || isInFuture(s.Floor) {
+		return false
+	}
+	files := slices.DeleteFunc(slices.Clone(s.files), func(f *file) bool { return f.lastHeader.ClusterId != s.ClusterID })
+	if slices.ContainsFunc(files, func(f *file) bool { return f.precedesLowering(lowering) }) {
+		return false
+	}
+	return slices.ContainsFunc(files, func(restore *file) bool {
+		return restore.hasOnlyRestore() && slices.ContainsFunc(files, func(f *file) bool {
+			return f.previous == restore.last && f.firstFloor > model.Time(lowering.GetLoweredUnixNanos())
+		})
+	})
+}
+
+// findLastLowering returns nil if no element of files has one.
+func findLastLowering(files []*file) (last *wire.FloorLowering) {
+	for _, f := range files {
+		if lowering := f.lastHeader.GetFloorLowering(); lowering.GetLoweredUnixNanos() > last.GetLoweredUnixNanos() {
+			last = lowering
+		}
+	}
+	return last
 }
 
 func (s *search) isContinued(p storage.Position) bool {
@@ -376,9 +406,7 @@ func FindNewestHeader(source Source) (*wire.LogSegmentHeader, error) {
 	if err != nil || len(files) == 0 {
 		return nil, cmp.Or(err, fmt.Errorf("the archive %s has no log entry", source.Name))
 	}
-	lastLowering := slices.MaxFunc(files, func(x, y *file) int {
-		return cmp.Compare(x.lastHeader.GetFloorLowering().GetLoweredUnixNanos(), y.lastHeader.GetFloorLowering().GetLoweredUnixNanos())
-	}).lastHeader.GetFloorLowering()
+	lastLowering := findLastLowering(files)
 	files = slices.DeleteFunc(files, func(f *file) bool { return f.precedesLowering(lastLowering) })
 	return slices.MaxFunc(files, func(x, y *file) int {
 		return cmp.Or(cmp.Compare(x.getFloor(), y.getFloor()), cmp.Compare(x.last.Index, y.last.Index))

@@ -11,6 +11,7 @@ import (
 	"runtime"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -21,6 +22,9 @@ import (
 
 // minParallelFileCount hides the latency of an object store on a machine with few processors.
 const minParallelFileCount = 8
+
+// maxClockError is the tolerated lag of the clock of a machine that reads an archive.
+const maxClockError = time.Minute
 
 // Source is a tree that has archive files at any depth. Files are only listed and read sequentially, as an object store allows.
 type Source struct {
@@ -42,6 +46,8 @@ type file struct {
 	// previous precedes the first entry. Both positions are zero if no segment is intact.
 	previous, last storage.Position
 	lastHeader     *wire.LogSegmentHeader
+	// firstFloor is that of the first segment.
+	firstFloor model.Time
 	// trustedIndex is the end of the last segment with a trusted signature, or 0.
 	trustedIndex uint64
 	// segmentHashes has the last hash of each segment, by which a second read detects a replaced file.
@@ -59,10 +65,15 @@ func (f *file) String() string { return strings.TrimSuffix(f.source.Name, "/") +
 func (f *file) getFloor() model.Time { return model.Time(f.lastHeader.GetFloorUnixNanos()) }
 
 // precedesLowering reports whether f has entries of the wrong time that lowering has corrected. It is false for a file of version 0.5.0.
+// A later restore of an earlier backup also lacks lowering, so the floor of f must be the lowered one, or still in the future.
 func (f *file) precedesLowering(lowering *wire.FloorLowering) bool {
-	own := f.lastHeader.GetFloorLowering()
-	return own != nil && own.LoweredUnixNanos < lowering.GetLoweredUnixNanos() && f.getFloor() <= model.Time(lowering.WrongFloorUnixNanos)
+	own, wrongFloor := f.lastHeader.GetFloorLowering(), model.Time(lowering.GetWrongFloorUnixNanos())
+	return own != nil && own.LoweredUnixNanos < lowering.GetLoweredUnixNanos() &&
+		(f.getFloor() == wrongFloor || f.getFloor() < wrongFloor && isInFuture(f.getFloor()))
 }
+
+// isInFuture reports whether floor is ahead of this machine's clock by more than maxClockError.
+func isInFuture(floor model.Time) bool { return time.Until(time.Unix(0, int64(floor))) > maxClockError }
 
 func (f *file) hasOnlyRestore() bool {
 	return f.last.Index == f.previous.Index+1 && len(f.restoreIndexes) == 1
@@ -109,7 +120,7 @@ func scanFile(source Source, path string, isTrusted TrustFunc) *file {
 			break
 		}
 		if f.lastHeader == nil {
-			f.previous = segment.Previous
+			f.previous, f.firstFloor = segment.Previous, model.Time(segment.Header.FloorUnixNanos)
 		}
 		f.last, f.lastHeader = segment.Last, segment.Header
 		f.segmentHashes = append(f.segmentHashes, segment.Last.Hash)
