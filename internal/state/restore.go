@@ -3,6 +3,7 @@ package state
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -81,8 +82,12 @@ func (m *Machine) Restore(restore Restore, hash [32]byte) (endedGrantCount int, 
 	cluster.ApplyColdStart(t, coldStart)
 	record := t.Cluster.NewTrustRecord(restore.Nodes)
 	for _, retirement := range restore.Retirements {
-		if !trust.HasRetirement(record, retirement) {
-			trust.RetireServerKeys(record, []*pb.ServerKeyRetirement{proto.CloneOf(retirement)}, t.HasRule(migration.RetirementsAreKept))
+		keepsAll := t.HasRule(migration.RetirementsAreKept)
+		// Without that rule, only an equal retirement makes a signed one redundant.
+		isEqual := func(other *pb.ServerKeyRetirement) bool { return proto.Equal(other, retirement) }
+		if !trust.HasRetirement(record, retirement) ||
+			!keepsAll && len(retirement.GetSignature()) > 0 && !slices.ContainsFunc(record.GetRetirements(), isEqual) {
+			trust.RetireServerKeys(record, []*pb.ServerKeyRetirement{proto.CloneOf(retirement)}, keepsAll)
 		}
 	}
 	t.Cluster.PutTrustRecord(record)
