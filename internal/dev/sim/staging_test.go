@@ -75,6 +75,14 @@ func TestStagedReplacementIsCommitted(t *testing.T) {
 			s.runFor(time.Second)
 			restartProcesses(a1)
 		},
+		"the holder restarts without its file, and relearns the replacement from a peer": func(s scenario) {
+			a1 := s.machines[0]
+			s.isolateNodes("a1", "a2")
+			s.stageC1(a1, time.Hour)
+			s.runFor(time.Second)
+			a1.stagedNodes = nil
+			restartProcesses(a1)
+		},
 		"all nodes restart": func(s scenario) {
 			s.network.partitionMachines(s.machines, s.machines)
 			s.stageC1(s.machines[0], time.Hour)
