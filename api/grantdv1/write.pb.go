@@ -3030,8 +3030,13 @@ type RevokeTokenRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	OperationId string                 `protobuf:"bytes,1,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
 	// 48 lowercase hexadecimal digits: 16 for the token's "exp" in Unix nanoseconds, and the first 32 of the SHA-256 of its decoded payload.
-	TokenId       string `protobuf:"bytes,2,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
-	Reason        string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	TokenId string `protobuf:"bytes,2,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
+	Reason  string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	// From cluster format 6, for admins: revokes instead every token of subject that expires no later than token_id,
+	// and was issued no later than issued_at. The audit log records a sign-out beyond the limit in this form.
+	Subject string `protobuf:"bytes,4,opt,name=subject,proto3" json:"subject,omitempty"`
+	// Required with subject.
+	IssuedAt      *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=issued_at,json=issuedAt,proto3" json:"issued_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3085,6 +3090,20 @@ func (x *RevokeTokenRequest) GetReason() string {
 		return x.Reason
 	}
 	return ""
+}
+
+func (x *RevokeTokenRequest) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
+}
+
+func (x *RevokeTokenRequest) GetIssuedAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.IssuedAt
+	}
+	return nil
 }
 
 type RecordAuthorityScopesRequest struct {
@@ -3526,11 +3545,13 @@ const file_grantd_v1_write_proto_rawDesc = "" +
 	"\fmember_group\x18\x04 \x01(\tR\vmemberGroup\x12\x16\n" +
 	"\x06absent\x18\x05 \x01(\bR\x06absent\"F\n" +
 	"\x12BatchWriteResponse\x120\n" +
-	"\aresults\x18\x01 \x03(\v2\x16.grantd.v1.WriteResultR\aresults\"j\n" +
+	"\aresults\x18\x01 \x03(\v2\x16.grantd.v1.WriteResultR\aresults\"\xbd\x01\n" +
 	"\x12RevokeTokenRequest\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12\x19\n" +
 	"\btoken_id\x18\x02 \x01(\tR\atokenId\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"\x88\x01\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x18\n" +
+	"\asubject\x18\x04 \x01(\tR\asubject\x127\n" +
+	"\tissued_at\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\bissuedAt\"\x88\x01\n" +
 	"\x1cRecordAuthorityScopesRequest\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x121\n" +
@@ -3731,14 +3752,15 @@ var file_grantd_v1_write_proto_depIdxs = []int32{
 	59,  // 99: grantd.v1.AtomicStep.put_condition:type_name -> grantd.v1.PutConditionRequest
 	60,  // 100: grantd.v1.AtomicStep.delete_condition:type_name -> grantd.v1.DeleteConditionRequest
 	18,  // 101: grantd.v1.BatchWriteResponse.results:type_name -> grantd.v1.WriteResult
-	27,  // 102: grantd.v1.RecordAuthorityScopesRequest.scopes:type_name -> grantd.v1.AuthorityScope
-	70,  // 103: grantd.v1.declaration:extendee -> google.protobuf.FieldOptions
-	16,  // 104: grantd.v1.declaration:type_name -> grantd.v1.WriteDeclaration
-	105, // [105:105] is the sub-list for method output_type
-	105, // [105:105] is the sub-list for method input_type
-	104, // [104:105] is the sub-list for extension type_name
-	103, // [103:104] is the sub-list for extension extendee
-	0,   // [0:103] is the sub-list for field type_name
+	29,  // 102: grantd.v1.RevokeTokenRequest.issued_at:type_name -> google.protobuf.Timestamp
+	27,  // 103: grantd.v1.RecordAuthorityScopesRequest.scopes:type_name -> grantd.v1.AuthorityScope
+	70,  // 104: grantd.v1.declaration:extendee -> google.protobuf.FieldOptions
+	16,  // 105: grantd.v1.declaration:type_name -> grantd.v1.WriteDeclaration
+	106, // [106:106] is the sub-list for method output_type
+	106, // [106:106] is the sub-list for method input_type
+	105, // [105:106] is the sub-list for extension type_name
+	104, // [104:105] is the sub-list for extension extendee
+	0,   // [0:104] is the sub-list for field type_name
 }
 
 func init() { file_grantd_v1_write_proto_init() }

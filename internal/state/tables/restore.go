@@ -170,9 +170,12 @@ func (w RestoreWriter) rewindAudit(floor model.Time, closeOperation func(caller 
 		for _, call := range record.GetCalls() {
 			for _, event := range call.GetEvents() {
 				closeOperation(call.GetCaller().GetSubject(), event.GetWrite())
-				if id := event.GetWrite().GetRevokeToken().GetTokenId(); id != "" && event.ErrorReason == "" &&
-					!t.Summary.Access.Tokens.IsTokenRevoked(id) {
-					t.Policy.putRevokedToken(access.RevokedToken{ID: id, Revoker: call.GetCaller().GetSubject()})
+				switch request := event.GetWrite().GetRevokeToken(); {
+				case request.GetTokenId() == "" || event.ErrorReason != "":
+				case request.Subject != "" && t.HasRule(migration.SignOutsHaveNoLimit):
+					t.Policy.raiseSubjectCutoff(request, t.Policy.putRevokedToken)
+				case !t.Summary.Access.Tokens.IsTokenRevoked(request.TokenId):
+					t.Policy.putRevokedToken(access.RevokedToken{ID: request.TokenId, Revoker: call.GetCaller().GetSubject()})
 				}
 			}
 		}

@@ -1,6 +1,7 @@
 package tables
 
 import (
+	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/state/access"
 	"polaris.example/grantd/internal/state/keyspace"
@@ -43,15 +44,23 @@ func (w PolicyWriter) RevokeToken(token access.RevokedToken) {
 	w.putRevokedToken(token)
 }
 
-// RevokeTokensUpTo refuses the token of caller, and each token of its subject that was issued and expires no later.
-func (w PolicyWriter) RevokeTokensUpTo(caller *wire.Caller) {
+// RevokeTokensUpTo raises the cutoff of request.Subject to the times of request. It reports whether the cutoff has changed.
+func (w PolicyWriter) RevokeTokensUpTo(request *pb.RevokeTokenRequest) bool {
+	return w.raiseSubjectCutoff(request, w.RevokeToken)
+}
+
+func (w PolicyWriter) raiseSubjectCutoff(request *pb.RevokeTokenRequest, putCutoff func(access.RevokedToken)) bool {
 	tokens := &w.getMutableAccess().Tokens
-	cutoff := tokens.NewSubjectCutoff(caller)
-	if previous, exists := tokens.FindSubjectCutoff(caller.GetSubject()); exists {
+	cutoff := tokens.NewSubjectCutoff(&wire.Caller{
+		Subject: request.Subject, TokenId: request.TokenId, IssuedUnixNanos: int64(model.TimeFromProto(request.IssuedAt)),
+	})
+	previous, exists := tokens.FindSubjectCutoff(request.Subject)
+	if exists {
 		tokens.RemoveSubjectCutoff(previous)
 		w.transaction.deleteKey(newRevokedTokenKey(previous))
 	}
-	w.RevokeToken(cutoff)
+	putCutoff(cutoff)
+	return cutoff != previous
 }
 
 func (w PolicyWriter) putRevokedToken(token access.RevokedToken) {

@@ -22,18 +22,36 @@ func NewRevokeToken(request *pb.RevokeTokenRequest) execution.Operation {
 }
 
 func (o revokeTokenOperation) ValidateRequest() *apierror.Error {
-	return model.ValidateTokenID("token_id", o.GetTokenId())
+	if refusal := model.ValidateTokenID("token_id", o.GetTokenId()); refusal != nil || o.FindFormat6Feature() == "" {
+		return refusal
+	}
+	if !o.IssuedAt.IsValid() {
+		return apierror.NewInvalid("issued_at", "a valid time is required with subject")
+	}
+	return model.ValidateSubject("subject", o.Subject)
+}
+
+func (o revokeTokenOperation) FindFormat6Feature() string {
+	if o.GetSubject() != "" || o.GetIssuedAt() != nil {
+		return "the subject or issued_at of a token's revocation"
+	}
+	return ""
 }
 
 func (o revokeTokenOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
 	policy, subject := e.Summary.Access, e.Caller.GetSubject()
+	isCutoff := o.Subject != "" && e.HasRule(migration.SignOutsHaveNoLimit)
 	if refusal := policy.Authorize(e.Caller, access.RevokeAnyToken, access.Cluster); refusal != nil {
-		if o.TokenId != e.Caller.GetTokenId() {
+		if o.TokenId != e.Caller.GetTokenId() || isCutoff {
 			return refusal
 		}
 		if policy.Tokens.CountRevokedTokens(subject, e.Summary.Floor) >= MaxRevokedTokenCount {
-			return revokeEarlierTokens(e)
+			return o.revokeEarlierTokens(e)
 		}
+	}
+	if isCutoff {
+		e.RecordRemoval(&pb.Removal{Matched: e.Policy.RevokeTokensUpTo(o.RevokeTokenRequest)})
+		return nil
 	}
 	isNew := !policy.Tokens.IsTokenRevoked(o.TokenId)
 	e.RecordRemoval(&pb.Removal{Matched: isNew})
@@ -44,13 +62,17 @@ func (o revokeTokenOperation) ExecuteWrite(e *execution.Context) *apierror.Error
 }
 
 // revokeEarlierTokens executes the sign-out of a caller that has reached MaxRevokedTokenCount.
-func revokeEarlierTokens(e *execution.Context) *apierror.Error {
+// It audits the cutoff as a derived write, which the replay after a data loss repeats.
+func (o revokeTokenOperation) revokeEarlierTokens(e *execution.Context) *apierror.Error {
 	if !e.HasRule(migration.SignOutsHaveNoLimit) {
 		return apierror.New(apierror.LimitExceeded, "%s has reached the limit of %d revoked tokens that have not expired",
 			model.Quote(e.Caller.GetSubject()), MaxRevokedTokenCount)
 	}
 	e.RecordRemoval(&pb.Removal{Matched: true})
-	e.Policy.RevokeTokensUpTo(e.Caller)
+	request := &pb.RevokeTokenRequest{
+		TokenId: o.TokenId, Reason: o.Reason, Subject: e.Caller.GetSubject(), IssuedAt: model.Time(e.Caller.GetIssuedUnixNanos()).ToProto(),
+	}
+	e.RecordDerivedWrite(&pb.Write{Operation: &pb.Write_RevokeToken{RevokeToken: request}}, func() { e.Policy.RevokeTokensUpTo(request) })
 	return nil
 }
 

@@ -101,6 +101,65 @@ func TestSignOutBeyondTheLimitRevokesTheSubjectsEarlierTokens(t *testing.T) {
 	}
 }
 
+func TestOnlyAnAdminRevokesTheTokensOfASubject(t *testing.T) {
+	f := statetest.NewFixture(t)
+	const format = `revoke_token {token_id: %q subject: %q issued_at {seconds: 1}}`
+	alice, bob := newTokenCaller(f, "alice", 0), newTokenCaller(f, "bob", 0)
+	f.ExpectWriteBy(bob, f.ParseWrite(format, bob.TokenId, "alice"), apierror.PermissionDenied)
+	f.ExpectWrite("admin", f.ParseWrite(format, bob.TokenId, ""), apierror.InvalidArgument, "subject")
+	f.ExpectWrite("admin", f.ParseWrite(`revoke_token {token_id: %q subject: "alice"}`, bob.TokenId), apierror.InvalidArgument, "issued_at")
+	f.ExpectWrite("admin", f.ParseWrite(format, alice.TokenId, "alice"), statetest.Succeeded)
+	policy := f.Machine.GetSummary().Access
+	statetest.RequireReason(t, policy.AuthenticateByFloor(newTokenCaller(f, "alice", 1), f.Now), apierror.Unauthenticated, "is revoked")
+	statetest.RequireReason(t, policy.AuthenticateByFloor(bob, f.Now), statetest.Succeeded)
+	earlierSummary := statetest.NewFixtureOfFormat(t, migration.Format5).Machine.GetSummary()
+	refusal := state.CheckFormat(earlierSummary, f.ParseWrite(format, alice.TokenId, "alice"))
+	statetest.RequireReason(t, refusal, apierror.FailedPrecondition, "format 6")
+}
+
+func TestSubjectAtTheLimitRevokesSinglyAgainAfterTheExpiries(t *testing.T) {
+	f := statetest.NewFixture(t)
+	for range 2 {
+		unrelated := newTokenCaller(f, "alice", -1)
+		for number := range accesscontrol.MaxRevokedTokenCount + 1 {
+			testutil.RequireEqual(t, "the validity within the limit", f.Machine.GetSummary().Access.IsCredentialValid(unrelated, f.Now), true)
+			caller := newTokenCaller(f, "alice", number)
+			f.ExpectWriteBy(caller, newTokenRevocation(f, caller), statetest.Succeeded)
+		}
+		testutil.RequireEqual(t, "the validity beyond the limit", f.Machine.GetSummary().Access.IsCredentialValid(unrelated, f.Now), false)
+		f.Now = f.Now.Add(2 * time.Hour)
+	}
+}
+
+func TestExpiredCutoffIsPurgedAndRestoredByALoweredFloor(t *testing.T) {
+	f := statetest.NewFixture(t)
+	f.AdvanceTime(time.Second)
+	lastCorrectTime := f.Now
+	f.Now = f.Now.Add(2 * time.Hour)
+	hasCutoff := func() bool {
+		_, exists := f.Machine.GetSummary().Access.Tokens.FindSubjectCutoff("alice")
+		return exists
+	}
+	revokeTokens := func(count int) {
+		var writes []*pb.Write
+		for number := range count {
+			writes = append(writes, newTokenRevocation(f, newTokenCaller(f, "bob", number)))
+		}
+		f.ApplyEntry(f.NewEntry(statetest.NewCaller("admin"), writes...))
+	}
+	tokenID := newTokenCaller(f, "alice", 0).TokenId
+	f.RunWrite("admin", `revoke_token {token_id: %q subject: "alice" issued_at {seconds: 1}}`, tokenID)
+	f.Now = f.Now.Add(time.Second)
+	revokeTokens(tables.KeptExpiredTokenCount)
+	testutil.RequireEqual(t, "the cutoff exists before its expiry", hasCutoff(), true)
+	f.Now = f.Now.Add(2 * time.Hour)
+	revokeTokens(1)
+	testutil.RequireEqual(t, "the cutoff exists after the purge", hasCutoff(), false)
+	f.Now = lastCorrectTime.Add(time.Minute)
+	f.RestoreState(lastCorrectTime)
+	testutil.RequireEqual(t, "the cutoff exists after the restore", hasCutoff(), true)
+}
+
 func TestOnlyTheLastExpiredRevocationsAreKept(t *testing.T) {
 	f := statetest.NewFixture(t)
 	revokeTokens := func(count int) {
