@@ -170,7 +170,7 @@ func (s *search) precedesState(f *file) bool {
 		f.lastHeader.ClusterId != s.ClusterID && f.precedesLowering(s.FloorLowering)
 }
 
-// followsLowering reports whether the state lacks lowering because it is of a later restore of an earlier backup, and not of the wrong time.
+// followsLowering reports whether the state lacks lowering because it is of a later restore, and not of the wrong time.
 // That requires the restore entry of the state's cluster, and a first segment after it whose floor follows lowering.
 func (s *search) followsLowering(lowering *wire.FloorLowering) bool {
 	if lowering.GetLoweredUnixNanos() <= s.FloorLowering.GetLoweredUnixNanos() || isInFuture(s.Floor) {
