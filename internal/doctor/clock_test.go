@@ -39,6 +39,22 @@ func TestSteppedWitnessesStopTheClusterOnlyIfNoNodeIsReady(t *testing.T) {
 	}
 }
 
+// The decision intervals cover both times, but only three witnesses agree.
+func TestOutvotedWitnessesLowerTheToleratedFailures(t *testing.T) {
+	input := newHealthyInput()
+	now := model.Time(input.Now.UnixNano())
+	for _, observation := range input.Observations {
+		observation.Status.Interval = model.Interval{Earliest: now, Latest: now.Add(time.Second)}.ToProto()
+		for index, node := range observation.Status.Nodes {
+			witnessed := now.Add(time.Duration(index%2) * time.Second)
+			node.Interval = model.Interval{Earliest: witnessed, Latest: witnessed}.ToProto()
+		}
+	}
+	if diagnosis := Diagnose(input); diagnosis.ToleratedFailureCount == nil || *diagnosis.ToleratedFailureCount != 0 {
+		t.Errorf("the tolerance is %q, expected no tolerated failure", diagnosis.DescribeTolerance())
+	}
+}
+
 func TestDiagnoseIgnoredIndependentCallers(t *testing.T) {
 	input := newHealthyInput()
 	input.Observations[0].Status.IndependentCallersIgnored = true

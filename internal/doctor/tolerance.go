@@ -100,7 +100,9 @@ func (s *diagnosisState) canUseVote(status *pb.GetStatusResponse, voter string) 
 func (s *diagnosisState) canUseWitness(status *pb.GetStatusResponse, voter string) bool {
 	peer := findPeer(status, voter)
 	hasEvidence := peer.GetInterval() != nil && !isTooUncertain(status, peer) && !AreDisjoint(peer.GetInterval(), status.GetInterval())
-	return isAnswering(status, voter) && (s.findStatus(voter).GetReady() || hasEvidence)
+	// During a step the decision interval covers two times, and only the witnesses that agree with the author's complete its quorum.
+	isOutvoted := AreDisjoint(peer.GetInterval(), findPeer(status, status.GetNode()).GetInterval())
+	return isAnswering(status, voter) && !isOutvoted && (s.findStatus(voter).GetReady() || hasEvidence)
 }
 
 func listVoters(status *pb.GetStatusResponse) (names []string) {

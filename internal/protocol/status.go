@@ -121,17 +121,33 @@ func getMembershipStatus(n *Node) *pb.MembershipStatus {
 }
 
 // countUsableWitnesses returns how many of voters have live evidence that is precise enough, and agrees with the decision interval, if any.
-func (n *Node) countUsableWitnesses(voters []string) (count int) {
+// During a step that interval covers two times, so only the largest group that agrees on one time counts.
+func (n *Node) countUsableWitnesses(voters []string) int {
+	var intervals []model.Interval
 	now := n.environment.ReadClocks()
 	decided, failure := n.GetView().Estimate.GetInterval(now, 0, n.summary.Floor)
 	for _, voter := range voters {
 		interval, isLive := n.clocks.tracker.GetNodeInterval(voter, now)
 		isPrecise := interval.GetWidth() <= cmp.Or(n.config.MaxUncertainty, clock.DefaultMaxUncertainty)
 		if isLive && isPrecise && (failure != nil || interval.Overlaps(decided)) {
-			count++
+			intervals = append(intervals, interval)
 		}
 	}
-	return count
+	return countAgreeingIntervals(intervals)
+}
+
+// countAgreeingIntervals returns the largest number of intervals that have an instant in common.
+func countAgreeingIntervals(intervals []model.Interval) (maxCount int) {
+	for _, candidate := range intervals {
+		count := 0
+		for _, other := range intervals {
+			if other.Contains(candidate.Earliest) {
+				count++
+			}
+		}
+		maxCount = max(maxCount, count)
+	}
+	return maxCount
 }
 
 // getLastLogFloor returns the floor after the last entry of the log, or of its readable part.

@@ -32,6 +32,8 @@ var clockStepMutants = []mutant{
 		name: "every estimate replaces the baseline",
 		edits: []edit{
 			{baselineFile, "case estimate.hasStep:", "case estimate.hasStep:\nt.baseline = newBaseline(witnessed, now)"},
+			// The retained size of the steps back enforces the limit too.
+			{backwardStepFile, "s.isCommon && s.size > maxBackwardStep", "false"},
 		},
 		scenario:        "TestSmallStepsOfAllWitnessesDoNotAccumulate",
 		expectedFailure: `expected that it cannot decide`,

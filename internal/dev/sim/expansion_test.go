@@ -119,6 +119,17 @@ func TestFaultyWitnessesLowerTheToleratedFailuresInTheStatus(t *testing.T) {
 	}
 }
 
+func TestOutvotedWitnessesLowerTheToleratedFailuresInEveryStatus(t *testing.T) {
+	s := newScenario(t, newSixVoterOptions(1))
+	for _, m := range s.machines[:4] {
+		m.setWitnessFault(witness.Fault{Offset: time.Second})
+	}
+	s.runFor(3 * time.Second)
+	for _, m := range s.machines[:6] {
+		s.expectToleratedFailures(m, 1)
+	}
+}
+
 func TestHungDisksCountAsFailedVotersInTheStatus(t *testing.T) {
 	s := newScenario(t, newSixVoterOptions(1))
 	hung := s.getOthers(s.getLeader())[3:]

@@ -27,6 +27,18 @@ func (t *Tracker) isAccepted(interval model.Interval, now Reading) bool {
 		!t.HasUnconfirmedStep(now)
 }
 
+// appliedAcceptance is when an accepted time last replaced the baseline. The zero value means that none has.
+type appliedAcceptance struct {
+	isSet     bool
+	appliedAt Reading
+}
+
+// isSpreading reports whether the other voters' replies can still predate the acceptance.
+// After a step back, their baselines and steps would restore the previous time.
+func (a appliedAcceptance) isSpreading(now Reading) bool {
+	return a.isSet && now.MaxElapsedSince(a.appliedAt) < acceptanceLifetime+evidence.Lifetime
+}
+
 // GetWitnessInterval returns the time of the local witness, even if that is refused, or false if it has no recent answer.
 func (t *Tracker) GetWitnessInterval(now Reading) (model.Interval, bool) {
 	interval := newBaseline(getSignedInterval(t.lastAnswer), t.answeredAt).getInterval(now)

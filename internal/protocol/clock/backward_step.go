@@ -15,7 +15,7 @@ import (
 
 // backwardStep is how far true time can be ahead of the local witness. The zero value is no step.
 type backwardStep struct {
-	// size is the largest distance from the witness to the lower bound of the baseline, less the corrections since.
+	// size is the largest distance from the witness to the lower bound of the baseline, less the corrections and plus the jumps back since.
 	size time.Duration
 	// width is that of the baseline before the step, and so bounds how much larger than size the step is.
 	width time.Duration
@@ -26,6 +26,10 @@ type backwardStep struct {
 	// previousSize is size before the correction at correctedAt, which a voter's baseline can still show to be a freeze.
 	previousSize time.Duration
 	correctedAt  Reading
+	// remeasuredAt is when the witness last jumped back or ended an outage, or the replica was last isolated, if isRemeasured is true.
+	// The baseline can have lost freezes by then, so the other voters' steps count too.
+	isRemeasured bool
+	remeasuredAt Reading
 }
 
 // decodeBackwardStep takes a message that was encoded at or before now.
@@ -89,10 +93,53 @@ func (s *backwardStep) subtractCorrection(local model.Interval, baselineWidth ti
 }
 
 func (s *backwardStep) reduceSize(correction time.Duration, now Reading) {
-	s.previousSize, s.correctedAt = s.getRecentSize(evidence.Lifetime, now), now
+	s.previousSize, s.correctedAt, s.isRemeasured = s.getRecentSize(evidence.Lifetime, now), now, false
 	if s.size -= correction; s.size <= s.width {
 		s.size = 0
 	}
+}
+
+// addBackwardJump adds a jump of the witness back to local to a common step. No freeze feigns such a jump, and no single fast timebase.
+func (s *backwardStep) addBackwardJump(local model.Interval, now Reading) {
+	jump := s.witnessTime.getInterval(now).Earliest.Sub(local.Latest)
+	if !s.witnessTime.isSet || jump > 0 || now.MinElapsedSince(s.witnessTime.reading) >= evidence.Lifetime {
+		s.isRemeasured, s.remeasuredAt = true, now
+	}
+	if s.witnessTime.isSet && s.isCommon && s.size > 0 && jump > 0 {
+		s.size += jump
+	}
+}
+
+// exceedsLimit reports whether the steps back sum to more than maxBackwardStep, which a baseline that has lost freezes does not show.
+func (s *backwardStep) exceedsLimit() bool { return s.isCommon && s.size > maxBackwardStep }
+
+// followVoterSteps raises size to the distance from local to the true time that another voter's common step implies.
+// It does so only after a remeasurement, because a voter whose witness was corrected by a slew still reports its step.
+func (s *backwardStep) followVoterSteps(local model.Interval, voters sourceList, now Reading) {
+	// Fewer voters refute no correction, and the freeze that feigned one can be older than behindLifetime when they reply again.
+	if voters.countVoters(func(voter *source) bool { return voter.baseline.isRecent(now) }) < narrowingVoterCount {
+		s.isRemeasured, s.remeasuredAt = true, now
+	}
+	if !s.isRemeasured || now.MinElapsedSince(s.remeasuredAt) >= behindLifetime || voters.haveEndedBackwardStep(now) {
+		return
+	}
+	for index := range voters {
+		voter, other := &voters[index], &voters[index].backwardStep
+		if !voter.baseline.isRecent(now) || !other.isCommon || other.size == 0 || !other.witnessTime.isSet {
+			continue
+		}
+		if size, width := voter.getImpliedStep(local, now), max(s.width, other.width); size > max(s.size, width) {
+			s.size, s.width, s.isCommon = size, width, true
+		}
+	}
+}
+
+// getImpliedStep returns the size of the voter's step, measured from local instead of from the voter's witness.
+func (s *source) getImpliedStep(local model.Interval, now Reading) time.Duration {
+	if !s.backwardStep.witnessTime.isSet {
+		return s.backwardStep.size
+	}
+	return s.backwardStep.size + getOffset(s.backwardStep.witnessTime.getInterval(now).Advance(0, s.minRoundTrip), local)
 }
 
 // explainsLead reports whether the step can put true time at earliest while the local witness shows witnessed.
@@ -105,12 +152,11 @@ func (s *backwardStep) explainsLead(earliest model.Time, witnessed model.Interva
 // narrowedWidth is the width that the baseline had when the witnesses last agreed with it.
 func (s *backwardStep) observeAnswer(local, expected model.Interval, narrowedWidth time.Duration, voters sourceList, now Reading) {
 	s.subtractCorrection(local, expected.GetWidth(), now)
-	if s.isCorrectionRefuted(local, voters, now) {
-		s.size = s.previousSize
-	}
+	s.addBackwardJump(local, now)
+	s.undoRefutedCorrection(local, voters, now)
 	size := min(expected.Earliest.Sub(local.Latest), maxBackwardStep)
 	if !s.isCommon || s.getRecentSize(behindLifetime, now) == 0 || size <= 0 && s.size > 0 && voters.haveEndedBackwardStep(now) {
-		*s = backwardStep{}
+		*s = backwardStep{isRemeasured: s.isRemeasured, remeasuredAt: s.remeasuredAt}
 	}
 	if width := min(narrowedWidth, maxAdoptedWidth); size > width {
 		s.size, s.width = max(s.size, size), max(s.width, width)
@@ -119,12 +165,22 @@ func (s *backwardStep) observeAnswer(local, expected model.Interval, narrowedWid
 	s.updateCommon(voters, now)
 }
 
-// isCorrectionRefuted reports whether two other voters' witnesses agree with local without having had the recent correction.
-func (s *backwardStep) isCorrectionRefuted(local model.Interval, voters sourceList, now Reading) bool {
-	lacksCorrection := func(voter *source) bool {
-		return voter.baseline.isRecent(now) && voter.hasLiveTimeIn(local, now) && voter.backwardStep.size > (s.size+s.previousSize)/2
+// undoRefutedCorrection restores the size if two other voters' witnesses agree with local without having had the recent correction.
+// It restores at most the size that they report, because they can have had that correction, and a smaller step since.
+func (s *backwardStep) undoRefutedCorrection(local model.Interval, voters sourceList, now Reading) {
+	var refutingCount int
+	var size, width time.Duration
+	for index := range voters {
+		voter, other := &voters[index], &voters[index].backwardStep
+		// A witness that is below the floor sends no evidence, so the live evidence can predate the voter's step.
+		lacksCorrection := min(other.size, voter.getImpliedStep(local, now)) > (s.size+s.previousSize)/2
+		if voter.baseline.isRecent(now) && voter.hasLiveTimeIn(local, now) && lacksCorrection {
+			refutingCount, size, width = refutingCount+1, max(size, other.size), max(width, other.width)
+		}
 	}
-	return s.getRecentSize(behindLifetime, now) > s.size && voters.countVoters(lacksCorrection) >= narrowingVoterCount
+	if s.getRecentSize(behindLifetime, now) > s.size && refutingCount >= narrowingVoterCount {
+		s.size, s.width = min(s.previousSize, size), max(s.width, width)
+	}
 }
 
 // updateCommon makes the step common if two other voters report one.

@@ -112,11 +112,15 @@ func TestCorrectionEndsTheCoverOfABackwardStep(t *testing.T) {
 
 // The frozen node has not seen the step, so only the baselines of three voters prove its freeze.
 func TestFreezeAcrossABackwardStepIsRepaired(t *testing.T) {
-	c := newFullCluster(t, voterCount, nearSiteDelay)
-	c.stepWitnesses(c.nodes, -1500*time.Millisecond)
-	c.freezeTogether(c.nodes[:1], time.Second)
-	c.runFor(settleDuration, nil)
-	c.requireReason("", c.nodes...)
+	for _, freeze := range []time.Duration{time.Second, 1500 * time.Millisecond, 1600 * time.Millisecond} {
+		c := newFullCluster(t, voterCount, nearSiteDelay)
+		// For 10 s after its start, a replica also follows the steps that other voters report.
+		c.runFor(11*time.Second, nil)
+		c.stepWitnesses(c.nodes, -1500*time.Millisecond)
+		c.freezeTogether(c.nodes[:1], freeze)
+		c.runFor(settleDuration, nil)
+		c.requireReason("", c.nodes...)
+	}
 }
 
 // The baselines lag by more than the step, so only the retained size shows it.

@@ -90,6 +90,7 @@ func (t *Tracker) narrowBaseline(estimate *Estimate) {
 	t.isCoveringStep = estimate.hasStep && estimate.hull.GetWidth()-estimate.quorumHull.GetWidth() > widthTolerance
 	switch {
 	case !t.baseline.isSet || estimate.isAccepted:
+		t.appliedAcceptance = appliedAcceptance{isSet: estimate.isAccepted, appliedAt: now}
 		t.acceptance, t.refusal, t.tickedTime = baseline{}, stepRefusal{}, 0
 		t.backwardStep, t.sharedBound = backwardStep{}, sharedBound{latest: witnessed.Latest, reading: now}
 	case estimate.hasStep:

@@ -165,6 +165,10 @@ func (t *Tracker) combineVotes(votes []vote, now Reading, floor model.Time) Esti
 	if !result.isAccepted {
 		t.coverBaseline(&result, local, !isConfirmed && bounds.count-unstepped.count >= narrowingVoterCount)
 		result.hull.Latest = max(result.hull.Latest, corrected.upperBounds[quorumSize-1])
+		// During a step back, the corrected bound is that of a voter's baseline, which the witnesses cannot narrow.
+		if result.hasStep && t.backwardStep.isCommon && t.backwardStep.size > 0 {
+			result.coverInterval(result.hull, t.config.MaxUncertainty)
+		}
 	}
 	switch {
 	case t.isAwaitingLostBaseline(local, now):

@@ -86,6 +86,7 @@ type Tracker struct {
 	coveredStep          coveredStep
 	backwardStep         backwardStep
 	sharedBound          sharedBound
+	appliedAcceptance    appliedAcceptance
 	// commonStep is the offset of the last step that other voters have seen too, until it is undone or accepted.
 	commonStep stepOffset
 	// confirmedStep is the local witness's time at ConfirmStep, until that step ends.
@@ -232,6 +233,12 @@ func (t *Tracker) admitLocal(poll Poll, floor model.Time) (sample, *apierror.Err
 	if local, now := result.getInterval(), poll.ReceivedAt; stepError == nil && t.baseline.isSet {
 		t.baseline = t.sharedBound.repairBaseline(t.baseline, local, t.narrowedWidth, t.commonStep.isStep(), now)
 		t.backwardStep.observeAnswer(local, t.baseline.getInterval(now), t.narrowedWidth, t.remotes, now)
+		if !t.appliedAcceptance.isSpreading(now) {
+			t.backwardStep.followVoterSteps(local, t.remotes, now)
+		}
+		if t.backwardStep.exceedsLimit() && !t.isAccepted(local, now) {
+			stepError, t.refusal.isActive = errSteppedBack, true
+		}
 	}
 	// floor may postdate a poll that waited in a queue, so this test grants the observation
 	// its whole lifetime. Every estimate repeats the test with the actual age.

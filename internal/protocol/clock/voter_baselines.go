@@ -99,7 +99,9 @@ func (t *Tracker) collectOverlappingBounds(interval model.Interval, now Reading)
 // followVoters moves the baseline toward the local witness, if other voters' baselines contradict it too.
 // A move back takes quorumSize of them, because two can have been frozen.
 func (t *Tracker) followVoters(witnessed model.Interval, now Reading) {
-	t.replaceBaseline(t.backwardStep.findBaselineAhead(t.iterateVoterBaselines(now), t.baseline.getInterval(now), witnessed, now))
+	if !t.appliedAcceptance.isSpreading(now) {
+		t.replaceBaseline(t.backwardStep.findBaselineAhead(t.iterateVoterBaselines(now), t.baseline.getInterval(now), witnessed, now))
+	}
 	expected := t.baseline.getInterval(now)
 	if witnessed.Overlaps(expected) {
 		return
