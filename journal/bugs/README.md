@@ -5,6 +5,7 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 
 - [After two data losses, an abandoned history could win a cold start](abandoned-history-with-constant-dates.md)
 - [The runbook's loop around accept-data-loss never ended](accept-data-loss-cannot-be-repeated.md)
+- [`accept-time` did not end the cover of a step back](accepted-step-back-returns.md)
 - [`accept-time` with the right time admitted wrong witnesses](accepted-time-admits-wrong-witnesses.md)
 - [An accepted time stayed in force](accepted-time-never-expired.md)
 - [`accept-time` resumed the old state of memory images](accepted-time-resumes-images.md)
@@ -29,6 +30,7 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [A tenant's group from a file became shared](applied-tenant-group-becomes-shared.md)
 - [What `apply` added reached access that the same run removed](apply-addition-reaches-removed-access.md)
 - [Open: after a restore, `apply` can return revoked access and withhold valid access](apply-after-a-replay.md)
+- [An unchanged `apply` made a new hire the delegate that a leaver was](apply-appoints-next-user-as-delegate.md)
 - [Declaring a group of SCIM disconnected it](apply-disconnects-group-from-scim.md)
 - [`apply` stored the opposite of a condition that starts with `! `](apply-drops-negation-of-condition.md)
 - [`--take-ownership` and `--accept-reused-names` undid a revoke by hand](apply-flags-undo-a-revoke.md)
@@ -56,6 +58,8 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [AuthZEN discovery at an agent or a test server returned unusable URLs](authzen-discovery-without-tls.md)
 - [One item of the wrong JSON type failed a whole AuthZEN batch](authzen-item-fails-batch.md)
 - [Open: backups are not signed](backups-are-unsigned.md)
+- [Open: behind a load balancer, a revoke waits its whole timeout for a paused replica](balanced-call-waits-for-paused-replica.md)
+- [Behind a load balancer, a client stayed at a failed replica](balanced-client-stays-at-failed-replica.md)
 - [Restarts during a clock outage lost the baseline](baseline-lost-in-clock-outage.md)
 - [After a stall, `BatchCheck` denied a grant a second before its expiry](batch-check-denies-after-stall.md)
 - [`BatchCheck` repeated until its timeout in an expiry storm](batch-check-repeats-in-expiry-storm.md)
@@ -117,11 +121,14 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [The console presented partial lists as complete](console-hides-limits-of-scopes.md)
 - [Reinstate restored groups that no page showed](console-hides-returning-groups.md)
 - [An edit removed the line breaks of a description](console-loses-line-breaks.md)
+- [The console marked a working grant as refused](console-marks-working-grant-refused.md)
 - [Extend, Repeat and Approve offered lost access](console-offers-lost-access.md)
 - [The form of an entitlement omitted edits that end requests](console-omits-edits-that-end-requests.md)
 - [The list of what an account had given omitted running access](console-omits-issued-access.md)
+- [A group's page listed denied grants without a remark](console-omits-unreadable-deny-rules.md)
 - [The console overstated how many failures the cluster tolerates](console-overstates-margin.md)
 - [The console's nginx example did not verify the nodes](console-proxy-unverified.md)
+- [One tenant's grants to everyone slowed every user's My access](console-reads-all-everyone-grants.md)
 - [The cluster page showed an ended lease as held](console-shows-ended-lease.md)
 - [The console showed a grant to everyone as the subject's own](console-shows-everyone-grant-as-own.md)
 - [The console showed texts that were not meant for it](console-shows-library-errors.md)
@@ -130,10 +137,14 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [Signing in again discarded a typed request](console-sign-in-discards-request.md)
 - [The forms of a suspension omitted linked subjects](console-suspension-omits-linked-subjects.md)
 - [The cluster page understated the tolerance in a partition](console-tolerance-without-statuses.md)
+- [The SDK dropped a check's context at an agent of version 0.4.0](context-dropped-at-earlier-agent.md)
 - [Conditions that treated a number of the context as an integer answered wrongly](context-numbers-are-doubles.md)
 - [A copied data directory hid a third lost disk](copied-data-directory.md)
 - [A copy from a replaced machine hid a third restored disk](copy-from-replaced-machine.md)
 - [Users stayed one person after their shared external ID was corrected](corrected-external-id-keeps-users-joined.md)
+- [After a corrected external ID, a suspension refused the other user's tokens](corrected-external-id-leaves-sign-in-refused.md)
+- [A changed external ID undid a link from version 0.5.0](corrected-external-id-undoes-earlier-link.md)
+- [A corrected step back returned with the next smaller one](corrected-step-back-returns.md)
 - [Process crashes in a cold start needed an operator](crash-in-cold-start.md)
 - [A credential that was not valid yet could revoke and suspend](credential-acts-before-start.md)
 - [No credential expired during a clock outage](credentials-outlive-clock-outage.md)
@@ -173,6 +184,7 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [`doctor` found no problem while three disks hung](doctor-misses-stalled-log.md)
 - [`doctor` missed a covered step of three witnesses](doctor-misses-step-of-three-witnesses.md)
 - [Doctor reported a skipped release during a supported upgrade](doctor-refuses-direct-upgrade.md)
+- [`doctor` said that a serving cluster refuses](doctor-says-serving-cluster-refuses.md)
 - [`doctor` only warned of expired server certificates](doctor-understates-expired-certificate.md)
 - [`doctor` promised a recovery to a release that cannot read the state](doctor-unsupported-format.md)
 - [`doctor` never succeeded after a restore with a check replica](doctor-waits-for-former-node.md)
@@ -208,7 +220,9 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [An expired operation ID in a batch made replicas diverge](expired-operation-id-in-batch.md)
 - [With an expired sign-in and a silent provider, every command hung for minutes](expired-sign-in-ignores-timeout.md)
 - [A check that waited for a final expiry delayed valid ones](expiry-wait-delays-valid-checks.md)
+- [Open: the decision of `Explain` has the ID of a hidden grant](explain-decision-names-hidden-grant.md)
 - [`Explain` ignored `CONSISTENCY_QUORUM`](explain-ignores-quorum.md)
+- [`Explain` showed a former member its group's later grants](explain-shows-later-grants-to-former-member.md)
 - [An explanation answered `EXPIRED` beside an uncertain candidate](explanation-contradicts-its-decision.md)
 - [A subject and every checker read the reason of a revoke](explanation-discloses-removal-reason.md)
 - [An explanation named false causes](explanation-names-false-cause.md)
@@ -226,6 +240,7 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [With failed witnesses, the reported fault tolerance was wrong](failed-witnesses-distort-tolerance.md)
 - [A failover delayed the end of revoked sessions beyond a second](failover-delays-session-end.md)
 - [`continuous` on a machine that freezes (partly fixed)](false-continuous-declaration.md)
+- [Open: My access shows a countdown for a grant whose expression is always false](false-expression-has-a-countdown.md)
 - [A very fast timebase stops service while a site is down](fast-counter-during-site-outage.md)
 - [One fast voter ended credentials early on all five](fast-voter-expires-credentials.md)
 - [Two fast voters made a third report a freeze for good](fast-voters-feign-freeze.md)
@@ -242,6 +257,7 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [The follower continued after one of its files was deleted](follower-continues-after-lost-file.md)
 - [With an empty directory, `backup follow` copied nothing while its bucket was unreachable](follower-copies-nothing-while-storage-is-down.md)
 - [The follower copied one voter's gap in the audit archive](follower-copies-one-voters-audit-gap.md)
+- [A new follower exited if the storage failed once more as it returned](follower-exits-as-storage-returns.md)
 - [A damaged file of the follower destroyed its intact object](follower-replaces-intact-objects.md)
 - [A follower that stored nothing kept `GrantdLogNotCopied` silent](follower-reports-unstored-index.md)
 - [The rule for an image's forgotten vote had no model](forgotten-vote-has-no-model.md)
@@ -251,6 +267,7 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [A replica that had fed an agent kept two check indexes](former-agent-pins-index.md)
 - [A former user's token or certificate acted as the name's new user](former-user-credentials.md)
 - [During a covered step back, freezes in turn made checks allow an expired grant](freezes-end-covered-step-back.md)
+- [After short freezes during a step back, a later step back made checks allow an expired grant](freezes-hide-later-step-back.md)
 - [A frozen voter with a baseline ignored the shared lower bound](frozen-baseline-ignores-lower-bound.md)
 - [Two frozen voters bound machines that rebooted in turn](frozen-baselines-bind-reboots.md)
 - [A frozen leader decided writes with an old interval](frozen-leader-write.md)
@@ -304,13 +321,16 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [Terraform left grants that `destroy` did not revoke](interrupted-terraform-orphans-grants.md)
 - [The simulator's bound on the width of an interval ignored lost baselines](interval-exceeds-uncertainty-limit.md)
 - [One refused write stopped every audit export](invalid-timestamp-stops-audit-export.md)
+- [With a site down, single freezes behind a partition ended the cover of a step back](isolated-freezes-end-step-back.md)
 - [An independent review of the isolation between callers](isolation-review.md)
+- [An issuer ended a delegation outside its scopes by removing a delegate](issuer-ends-delegation-outside-scope.md)
 - [An issuer renewed a grant to another tenant's group that it could not issue](issuer-renews-grant-to-foreign-group.md)
 - [An issuer ended running access outside its scopes through a narrowed entitlement](issuer-revokes-access-outside-scope.md)
 - [The Java SDK sent a `Date` in a context as local text](java-context-times.md)
 - [The Java iterators dropped the null values of a context](java-iterator-drops-nulls.md)
 - [The Java client resolved its host name only once](java-resolves-host-once.md)
 - [Jitter made the cluster follow witnesses that gain time](jitter-feigns-short-freezes.md)
+- [Open: three voters that freeze together end the cover of a step back](joint-freeze-ends-covered-step-back.md)
 - [A JSON watch with a chunked body, or one over 1 KiB, panicked](json-watch-panics-on-large-body.md)
 - [Access that an update kept outlasted the group that kept it](kept-access-outlasts-group.md)
 - [Replicas kept fetching the signing keys on a silent connection](key-refresh-on-silent-connection.md)
@@ -319,6 +339,8 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [Kubernetes components served a revoked grant from their own caches](kubernetes-components-cache-allows.md)
 - [Kubernetes refused a permitted list or watch of one name](kubernetes-name-selector.md)
 - [A port in the name of a Kubernetes service or pod evaded a deny rule](kubernetes-port-evades-deny-rule.md)
+- [Open: baselines that have lost short freezes hide part of a new step back](lagging-baselines-hide-step-back.md)
+- [Open: a node that has not caught up serves its metrics to a revoked credential](lagging-node-serves-metrics.md)
 - [An `apply` of over 100 definitions could allow what neither file allows](large-apply-has-no-safe-order.md)
 - [A token's groups escaped the bounds on writes](large-caller-escapes-write-bounds.md)
 - [The status showed a confirmer as unreachable after one late reply](late-confirmer-shown-unreachable.md)
@@ -350,6 +372,7 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [One lookup result exceeded 4 MiB](lookup-result-exceeds-message-limit.md)
 - [accept-data-loss succeeded although its consent was lost](lost-consent-reported-as-accepted.md)
 - [`accept-data-loss` succeeded without an effect](lost-consent.md)
+- [The follower refused its own prefix after its newest generation was moved away](lost-generation-ends-uploads.md)
 - [One flipped bit in a log store lost an acknowledged revoke](lost-log-suffix.md)
 - [A lost `manifest.json` stopped `backup follow`](lost-manifest-stops-follower.md)
 - [After a lost reinstatement, a new hire inherited a role](lost-reinstatement-hides-reuse.md)
@@ -367,6 +390,7 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [With `log_archive_directory`, the entries of a wrong time outranked the history after a lowered floor](lowered-floor-hides-later-archive.md)
 - [Lowering the floor lost or changed deny rules](lowered-floor-loses-deny-rule.md)
 - [Lowering the floor revived a token that was signed out under the wrong time](lowered-floor-revives-sign-out-of-wrong-time.md)
+- [After a lowered floor, a later restore of an earlier backup ranked below the abandoned cluster](lowering-outranks-later-restore.md)
 - [The majority guard counted a voter that was just replaced](majority-guard-counts-replaced-voter.md)
 - [One flipped bit in a MANIFEST revived a revoked grant](manifest-bit.md)
 - [The manual contradicted itself in fifteen places](manual-contradicts-itself.md)
@@ -413,6 +437,7 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [Damage in a superseded generation blocked `confirm-disks --archive` and `apply-log`](old-damage-blocks-confirm-disks.md)
 - [One restored machine made the synced voters drop their list of nodes](old-disk-overrides-synced-files.md)
 - [An upgrade made the running audit export unusable](old-exporter-corrupts-export.md)
+- [Open: a JSON client of version 0.4.0 ignores the exclusions of a lookup](old-json-client-ignores-exclusions.md)
 - [A program of version 0.4.0 got denied resources from lookups](old-lookup-lists-denied-resources.md)
 - [An old operation ID ran during a clock outage](old-operation-id-runs-without-clock.md)
 - [Old records of the scopes blocked a recovery](old-scope-records-block-recovery.md)
@@ -444,6 +469,9 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [A leader pinned a triple although another voter had four links](pin-of-unlinked-voters.md)
 - [Three healthy voters wait after two members of a pinned triple fail (open)](pin-outlasts-its-members.md)
 - [During a restore with the Helm chart, a pod that restarted never started again](pod-restart-repeats-restore.md)
+- [A failover ended a session between two memberships that a deny rule excepts](poll-ends-session-between-exemptions.md)
+- [A session with a late stream kept an outdated expiry](polled-session-keeps-outdated-expiry.md)
+- [A failover ended sessions at the boundary between two consecutive grants](polled-session-misses-consecutive-grant.md)
 - [A session without a stream missed the grant that took over](polled-session-misses-takeover.md)
 - [A new PostgreSQL connection could outlive the expiry](postgresql-connection-outlives-expiry.md)
 - [A grant on one PostgreSQL database opened a base backup of all databases](postgresql-grant-opens-base-backup.md)
@@ -527,6 +555,7 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [The replay missed a reuse during an admin's suspension](replay-misses-reuse-during-suspension.md)
 - [After a restore, a former user's certificate acted as the name's new user](replay-misses-reuse-of-inactive-entry.md)
 - [After a restore, a new hire got the groups of its name's former owner](replay-misses-user-rename.md)
+- [`replay-audit` revived the tokens that a sign-out beyond the limit had revoked](replay-omits-sign-out-cutoff.md)
 - [Beside the third release, the receipt of a replay applied to a later data loss](replay-receipt-outlives-loss.md)
 - [`replay-audit` put a deleted condition again, which revived its grants](replay-recreates-deleted-condition.md)
 - [`replay-audit` refused the export after a second restore of one backup](replay-refuses-export-after-second-restore.md)
@@ -549,6 +578,7 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [A restarted follower continued after an unsynced segment](restarted-writer-continues-unsynced-segment.md)
 - [After a restore, another spelling of a suspended user was accepted](restore-admits-spelling-of-activated-user.md)
 - [A restore deleted the archive by the backup's retention](restore-deletes-archive-by-old-retention.md)
+- [A restore entry of version 0.5.0 could give another trust record when it was repeated](restore-entry-omits-included-retirement.md)
 - [After a restore, a new hire inherited from a user that the backup lacked](restore-forgets-active-user.md)
 - [After a restore, a former user's certificate acted as the new user](restore-forgets-former-user.md)
 - [A restore to an earlier time readmitted a retired server key](restore-forgets-retired-server-key.md)
@@ -578,6 +608,7 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [A reused name refuses backdated tokens for five minutes](reuse-refuses-backdated-token.md)
 - [A new action set revived the grants of a pruned one](reused-action-set-revives-grants.md)
 - [A reused name read the former user's ended grants](reused-name-reads-former-grants.md)
+- [Open: behind a load balancer, a busy client's revokes stay at a replica that is cut off](revocation-connection-stays-at-failed-replica.md)
 - [Revoking a certificate also refused another authority's](revocation-ignores-issuer.md)
 - [A revocation ran twice after a data loss](revocation-runs-twice-after-data-loss.md)
 - [A revocation during a clock outage was purged early](revocation-without-clock-is-purged-early.md)
@@ -654,6 +685,7 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [The replay of a shorter export undid a repeated rename](shorter-replay-undoes-rename.md)
 - [A graceful stop closed JSON connections without notice](shutdown-close-unannounced.md)
 - [A graceful stop reset a valid gRPC call](shutdown-exposes-replayed-reset.md)
+- [Open: a sign-out's cutoff leaves an earlier token with a later expiry valid](sign-out-cutoff-misses-longer-token.md)
 - [A sign-out left tokens valid](sign-out-misses-tokens.md)
 - [A withdrawn signing key had no end, and a restart lost the valid ones](signing-key-age.md)
 - [A signing key that was replaced under the same ID refused all new tokens](signing-key-replaced-under-same-id.md)
@@ -687,6 +719,7 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [Standbys without a link to the leader never returned](standby-without-leader-link.md)
 - [`StartSession` discarded an `Explain` that arrived in time](start-discards-late-explain.md)
 - [A start on a disk without free inodes panicked](start-panics-on-full-disk.md)
+- [Without a quorum, the status calls of many clients made `confirm-disks` time out](status-calls-block-recovery.md)
 - [Status did not say that a voter waited for its sync leases](status-omits-sync-lease-wait.md)
 - [A step needed two confirmations while a voter was down](step-needs-two-confirmations.md)
 - [The cluster followed a step of three witnesses once it had lasted 2,000 times its size](step-of-three-witnesses-is-followed.md)
@@ -740,6 +773,7 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [A copied ID token stayed valid after the sign-out](token-outlives-logout.md)
 - [`UseTokenSource` sent an expired ID token](token-source-sends-expired-token.md)
 - [A user's other spelling escaped the rules of suspension and reuse](token-spelling-escapes-directory-rules.md)
+- [The tolerated failures counted outvoted witnesses](tolerance-counts-outvoted-witnesses.md)
 - [`exec` took seconds to exit if its traced command had many threads](traced-threads-delay-exec-exit.md)
 - [The tracing of `exec` truncated the output of its command](tracing-truncates-output.md)
 - [Behind Traefik, a paused replica cost every request 10 s](traefik-handshake-timeout.md)
@@ -749,13 +783,16 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [Audit trails omitted the end of access through a group](trail-omits-ends-through-groups.md)
 - [A replica without space for a second state fetched images without a pause](transfer-without-space.md)
 - [A gRPC stream that lost its access ended with OK](truncated-grpc-stream-looks-complete.md)
+- [Open: a response that the Python or Java middleware ends can look complete](truncated-response-looks-complete.md)
 - [The trust record forgot old retirements](trust-record-forgets-retirements.md)
+- [Open: a client with two load balancer addresses stays at a site that is cut off](two-balancer-addresses-stay-at-lost-site.md)
 - [Two reboots made all five voters follow a step](two-reboots-lose-baseline.md)
 - [After two restores, a new group got the grants of a renamed one](two-restores-give-new-group-old-grants.md)
 - [After two restores, a deleted user was active again, and a new hire inherited its role](two-restores-revive-deleted-user.md)
 - [After two restores, a member that SCIM had removed was allowed again](two-restores-revive-membership.md)
 - [Two stepped witnesses stop revokes while a voter is missing](two-steps-stop-revokes.md)
 - [The unary interceptor delivered a response after the revoke](unary-response-after-revoke.md)
+- [`apply` refused an unchanged file whose entitlement omitted its approvals](unchanged-file-is-refused-for-omitted-approvals.md)
 - [Three statements of an operator were never checked](unchecked-operator-statements.md)
 - [An uncommitted move of a cold start's founder stopped all five voters](uncommitted-move-of-founder.md)
 - [SCIM could not activate a user with 32 unconfirmed activations](unconfirmed-activations-block-scim.md)
@@ -774,6 +811,7 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [`--until` refused a directory whose follower had continued through a restore](until-refuses-directory-after-restore.md)
 - [The update hook admitted a second release while the first restarted its check replicas](update-hook-ignores-check-replicas.md)
 - [Open: the update hook admits a second release if the first one's check replica restarts for over 2 minutes](update-hook-misses-a-slow-restart.md)
+- [Format 6 deleted a certificate's approval, and refused those for a service account](upgrade-deletes-approval-of-unknown-holder.md)
 - [The upgrade joined two accounts without extending the suspension of one](upgrade-joins-accounts-without-suspension.md)
 - [The first activation of a user from before format 5 made its rights dormant](upgrade-makes-first-activation-dormant.md)
 - [A suspension of a deleted account from before format 5 missed the present one](upgrade-omits-deleted-account.md)
@@ -803,6 +841,7 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [Messages that timed out starved newer ones](webhook-timeouts-starve-new-messages.md)
 - [The SDK could not list roles, suspensions or revoked certificates on version 0.4.0](whole-list-fails-on-earlier-nodes.md)
 - [One faulty timebase disabled the step limits of all voters](wide-baseline-adopted.md)
+- [During a step back with a site down, one freeze stopped the two voters that kept running](wide-baseline-stops-voters.md)
 - [A check that waited for its lease got a needlessly wide interval](wide-interval-after-lease-gap.md)
 - [An interrupted `apply` left a wider action set under an entitlement's former terms](wider-set-precedes-entitlement-update.md)
 - [A restart directly after that of the witness lost the baseline](witness-restart-invalidates-saved-baseline.md)
