@@ -143,11 +143,21 @@ func (v *invocation[Response]) handleTimer() {
 	} else {
 		target = v.selectHedge(v.latest, now, waited)
 		v.router.getStream(v.latest).probeReplica()
+		v.reportOverdueAttempts(waited)
 	}
 	if target != nil {
 		v.startAttempt(target, now)
 	} else {
 		v.timer.Reset(max(v.getProbeInterval(), waited/8))
+	}
+}
+
+// reportOverdueAttempts has the connections of the outstanding attempts probed, because a check stream can have another replica.
+func (v *invocation[Response]) reportOverdueAttempts(waited time.Duration) {
+	if v.hedging != noHedging && waited >= v.latest.scaleDelay(min(v.hedging.slowDelay, slowCallDelay)) {
+		for _, target := range v.outstanding {
+			sendSignal(target.routeFailures)
+		}
 	}
 }
 

@@ -98,12 +98,15 @@ func (d *discovery) applyStatus(status *pb.GetStatusResponse) {
 	d.knownRetirements = status.GetTrustRecord().GetRetirements()
 	endpoints := slices.Clone(d.client.config.Endpoints)
 	var nodes []*pb.Node
+	nodeCounts := map[string]int{}
 	for _, nodeStatus := range status.GetNodes() {
 		node := nodeStatus.GetNode()
 		if nodes = append(nodes, node); node.GetGrpcAddress() != "" {
 			endpoints = append(endpoints, Endpoint{Address: node.GetGrpcAddress(), Site: node.GetSite()})
+			nodeCounts[node.GetGrpcAddress()]++
 		}
 	}
+	d.client.router.nodeCountsByAddress.Store(&nodeCounts)
 	d.digest = trust.ComputeDiscoveryDigest(nodes, d.knownRetirements)
 	d.client.router.setEndpoints(endpoints)
 }

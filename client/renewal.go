@@ -81,10 +81,13 @@ type callConnection struct {
 	// certificateLifetime ends when the certificate is renewed, and superseded once the replica has the next connection.
 	certificateLifetime, superseded context.Context
 	supersede                       context.CancelFunc
-	watchCount                      atomic.Int32
-	// callCount counts the unary calls in progress, except single revocations.
-	callCount   atomic.Int64
-	revocations revocationConnection
+	// abandoned ends if the next connection is due to a failure of this one's replica.
+	abandoned  context.Context
+	abandon    context.CancelFunc
+	watchCount atomic.Int32
+	// callCount counts the unary calls in progress, except single revocations, and successCount all that have succeeded.
+	callCount, successCount atomic.Int64
+	revocations             revocationConnection
 }
 
 // replaceConnection closes the previous connection, if any, once the calls on it have timed out.
@@ -98,6 +101,7 @@ func (r *replica) replaceConnection() error {
 
 func (r *replica) newCallConnection() (next *callConnection, err error) {
 	next = &callConnection{certificateLifetime: *r.client.certificateLifetime.Load()}
+	next.abandoned, next.abandon = context.WithCancel(context.Background())
 	next.ClientConn, err = r.newGRPCConnection(r.client.dialOptions)
 	return next, err
 }
@@ -106,11 +110,16 @@ func (r *replica) setConnection(next *callConnection) {
 	next.superseded, next.supersede = context.WithCancel(context.Background())
 	if previous := r.connection.Swap(next); previous != nil {
 		previous.supersede()
-		r.client.goroutines.Go(func() {
-			_ = wait.Sleep(r.lifetime, max(r.client.config.CheckTimeout, r.client.config.CallTimeout))
-			_ = previous.Close()
-		})
+		r.closeAfterTimeout(previous)
 	}
+}
+
+// closeAfterTimeout closes connection once the calls on it have timed out.
+func (r *replica) closeAfterTimeout(connection *callConnection) {
+	r.client.goroutines.Go(func() {
+		_ = wait.Sleep(r.lifetime, max(r.client.config.CheckTimeout, r.client.config.CallTimeout))
+		_ = connection.Close()
+	})
 }
 
 // renewConnection replaces the gRPC connection if the certificate has been renewed.
@@ -145,12 +154,14 @@ func (r *replica) runCurrentStream() (hasSuccessor bool) {
 		case <-r.connection.Load().certificateLifetime.Done():
 			r.renewConnection()
 		case <-r.stalls:
-			if !r.isOnlyRoute() || !stream.findNewRoute() {
+			if !r.needsNewRoute() || !stream.findNewRoute() {
 				continue
 			}
+			previous := r.connection.Load()
 			_ = r.replaceConnection() // It succeeded with the same arguments in dial.
+			previous.abandonCalls()
 		case <-r.routeFailures:
-			if !r.isOnlyRoute() || !stream.replaceFailedRoute() {
+			if !r.needsNewRoute() || !stream.replaceFailedRoute() {
 				continue
 			}
 		case <-tokenTicks:

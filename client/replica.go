@@ -60,9 +60,8 @@ type replica struct {
 	stalls chan struct{}
 	// routeFailures has an element after a refused heartbeat, or a call that has failed or is overdue.
 	routeFailures chan struct{}
-	// Only runStreams uses these. nextRouteProbeAt is the earliest time of the next replaceFailedRoute.
-	nextRouteProbeAt  time.Duration
-	routeProbeBackoff backoff
+	// Only runStreams uses these.
+	callProber, revocationProber routeProber
 
 	writeGroups *coalesce.Queue[groupedWrite]
 }

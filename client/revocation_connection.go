@@ -5,7 +5,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/connectivity"
 )
 
@@ -16,32 +15,32 @@ const busyCallCount = 64
 // They would otherwise wait for a free stream, and behind the requests that an overloaded replica leaves unread.
 type revocationConnection struct {
 	// connection is nil until the first connection has been busy.
-	connection atomic.Pointer[grpc.ClientConn]
+	connection atomic.Pointer[callConnection]
 	dialOnce   sync.Once
 }
 
 // selectConnection returns the connection of c for one unary call.
-func (r *replica) selectConnection(c *callConnection, isRevocation bool) *grpc.ClientConn {
+func (r *replica) selectConnection(c *callConnection, isRevocation bool) *callConnection {
 	callCount, batchedCount := c.callCount.Load(), r.client.batchedOrdinaryCount.Load()+r.client.batchedRevocationCount.Load()
 	if callCount == 0 || max(callCount, batchedCount) < busyCallCount {
-		return c.ClientConn
+		return c
 	}
 	c.revocations.dialOnce.Do(func() {
-		// newGRPCConnection has succeeded with the same arguments for c.
-		if dialed, err := r.newGRPCConnection(r.client.dialOptions); err == nil {
+		// newCallConnection has succeeded with the same arguments for c.
+		if dialed, err := r.newCallConnection(); err == nil {
 			c.revocations.connection.Store(dialed)
 		}
 	})
 	second := c.revocations.connection.Load()
 	if second == nil {
-		return c.ClientConn
+		return c
 	}
 	state := second.GetState()
 	if state == connectivity.Idle {
 		second.Connect()
 	}
 	if !isRevocation || state == connectivity.TransientFailure {
-		return c.ClientConn
+		return c
 	}
 	return second
 }

@@ -22,6 +22,8 @@ type router struct {
 	client *Client
 	// replicas is never empty. The slice is replaced, never modified.
 	replicas atomic.Pointer[[]*replica]
+	// nodeCountsByAddress is nil until discovery has listed the nodes.
+	nodeCountsByAddress atomic.Pointer[map[string]int]
 	// needsStandbys is true if one replica of every other site is kept connected.
 	needsStandbys atomic.Bool
 	// needsCallConnections is true if each dialed replica's gRPC connection is kept open

@@ -58,24 +58,14 @@ func refuseExpiredServers(config *tls.Config) *tls.Config {
 // invokeMethod sends one attempt at a unary call. An expired server gets those that decide no access, on a connection
 // of their own: a caller with a wrong clock must be able to revoke, and an operator to renew the certificate.
 func (r *replica) invokeMethod(ctx context.Context, sent call, response any, remote *peer.Peer) error {
-	method, request, current := sent.method, sent.request, r.connection.Load()
+	method, request := sent.method, sent.request
 	if method == pb.PermissionService_BatchWrite_FullMethodName || method == pb.PermissionService_AtomicWrite_FullMethodName {
 		ctx = metadata.AppendToOutgoingContext(ctx, model.MaxResponseBytesHeader, strconv.Itoa(maxResponseSize))
 	}
-	isRevocation := sent.hedging == revocationHedging
-	if !isRevocation {
-		current.callCount.Add(1)
-		defer current.callCount.Add(-1)
-	}
-	selected := r.selectConnection(current, isRevocation)
-	err := selected.Invoke(ctx, method, request, response, grpc.Peer(remote))
-	if isUnknownFieldError(AsError(err)) {
-		if omitted := omitContexts(request); omitted != nil && r.acceptsDirectStreams(ctx) {
-			err = selected.Invoke(ctx, method, omitted, response, grpc.Peer(remote))
-		}
-	}
-	if err != nil {
-		r.reportRouteFailure(r.convertError(err))
+	isAbandoned, err := r.invokeOnRoute(ctx, sent, response, remote)
+	// The failover of a repeated call makes the next attempt itself, and records that this one may have had an effect.
+	for isAbandoned && !sent.isRepeated {
+		isAbandoned, err = r.invokeOnRoute(ctx, sent, response, remote)
 	}
 	if err == nil || remote.Addr != nil || !strings.Contains(err.Error(), serverExpiryMessage) || slices.Contains(decisionMethods, method) {
 		return err

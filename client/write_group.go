@@ -81,7 +81,7 @@ func (r *replica) sendWriteGroup(group []groupedWrite) {
 		defer context.AfterFunc(write.ctx, countEnded)()
 	}
 	batch := checkResultCount(sendUnaryAttempt[pb.BatchWriteResponse](ctx, r, call{
-		method: pb.PermissionService_BatchWrite_FullMethodName, request: mem.SliceBuffer(encoded),
+		method: pb.PermissionService_BatchWrite_FullMethodName, request: mem.SliceBuffer(encoded), hedging: callHedging, isRepeated: true,
 	}), len(group))
 	for index, write := range group {
 		switch {

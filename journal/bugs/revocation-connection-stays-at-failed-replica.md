@@ -1,7 +1,8 @@
-# Open: behind a load balancer, a busy client's revokes stay at a replica that is cut off
+# Behind a load balancer, a busy client's revokes stayed at a replica that was cut off
 
 - **Found by:** a model that tested the fixes of the client for version 0.6.0.
 - **Symptom:** with 64 writes in progress, every single revoke failed after 10 s with `NO_QUORUM`, while the same client's grants succeeded.
-- **Cause:** `replaceFailedRoute` probes only the first connection, and `selectConnection` returns the second as long as gRPC reports no failure of it.
-- **Fix:** none has been tried. The client could redial the second connection after a retryable failure, and retry on the first.
-- **Test:** `TestKnownIssueRevocationConnectionStaysAtARefusingReplica` is expected to fail.
+- **Cause:** a busy client sends single revocations on a second connection, and `replaceFailedRoute` probed only the first.
+- **Fix:** both connections are probed and replaced [in the same way](balanced-call-waits-for-paused-replica.md), each with its own backoff.
+- **Test:** `TestRevocationConnectionLeavesARefusingReplica`.
+- **Cost:** one more probe after a failed or overdue call, for a client that has been busy.
