@@ -1,8 +1,27 @@
 # What the fixes in version 0.6.0 cost
 
-Under `polaris-vm`, the median latencies of grants and revokes, the peak memory and the time to load show no cost. No run had a wrong answer.
-**These runs cannot tell what the fixes cost a check**, because the two commits had [different links within a site](#the-links-within-a-site-differed).
-The later commit's check latency and CPU per check lie within the ranges published for version 0.5.0, which came from another machine.
+Under `polaris-vm`, the median CPU time of a check rose by 3%, and its p50 by 2%. The ranges overlap, as do those of revokes and memory. No run had a wrong answer.
+
+## The second comparison, with equal links
+
+It repeats the [first one](#method) with commit b27bc1c5 as the later commit. A third copy of that commit's binary was the generator, so the nodes of both commits talked through the delay proxy within a site.
+The check latencies therefore do not compare with the published ones. A cell is the median and the range of three alternating runs.
+
+| | 8198122d | b27bc1c5 |
+|---|---|---|
+| Wrong answers, failed checks and failed writes, of 9.6M checks in each run | 0 | 0 |
+| Check p50, ms | 0.768 (0.760–0.816) | 0.784 (0.768–0.840) |
+| Check p99, ms | 2.85 (2.66–3.20) | 2.94 (2.72–6.27) |
+| Revoke p50, ms (median only) | 104.4 | 104.4 |
+| Revoke p99, ms | 117.8 | 118.8 (118.8–127.0) |
+| CPU per check, µs | 131.5 (129.0–136.7) | 136.0 (132.9–137.6) |
+| CPU per write on all replicas, µs (median only) | 2,061 | 1,971 |
+| Peak resident memory of a replica, MiB (median only) | 1,111 | 1,104 |
+| Time to load the grants, s (median only) | 78.5 | 82.0 |
+
+The later commit's third run had 6.3% steal, and the p99 of 6.27 ms. The reports themselves were not kept.
+
+The rest of this entry is the first comparison. **It cannot tell what the fixes cost a check**, because its two commits had [different links within a site](#the-links-within-a-site-differed).
 
 ## Method
 
