@@ -19,6 +19,12 @@ var policyMutants = []mutant{
 		expectedFailure: "a valid path leads to a matching grant",
 	},
 	{
+		name:            "a grant to everyone allows a suspended subject",
+		edits:           []edit{{"state/index/everyone.go", "if isSuspended {", "if isSuspended && false {"}},
+		hasPolicy:       true,
+		expectedFailure: "no valid path leads to the named grant",
+	},
+	{
 		name: "an atomic write applies the steps before a refused one",
 		edits: []edit{
 			{

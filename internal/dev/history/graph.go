@@ -83,6 +83,8 @@ type graph struct {
 	writes     []*operation
 	elevations graphElevations
 	policy     graphPolicy
+	// suspensions and reinstatements are by subject.
+	suspensions, reinstatements map[string][]*operation
 }
 
 // buildGraph creates the links. It must follow indexOperations.
@@ -90,6 +92,7 @@ func (c *checker) buildGraph() {
 	g := &c.graph
 	*g = graph{
 		linksByID: map[string]*link{}, grants: map[grantee][]*link{}, memberships: map[grantee][]*link{}, actionsBySet: map[string][]*link{},
+		suspensions: c.elevation.suspensions, reinstatements: c.elevation.reinstatements,
 	}
 	for _, op := range c.operations {
 		if op.graphWrite != nil && op.effect.first != never {

@@ -105,7 +105,10 @@ func (b graphBound) findMatchingGrant(check *Check, isUsable, isAccepted linkFil
 			continue
 		}
 		if grantees == nil {
-			grantees = b.appendGroups([]grantee{{subject: check.Subject}, {group: "*"}}, isUsable)
+			grantees = b.appendGroups([]grantee{{subject: check.Subject}}, isUsable)
+			if isUsable(b.getEveryoneMembership(check.Subject)) {
+				grantees = append(grantees, everyone)
+			}
 		}
 		if slices.Contains(grantees, l.grantee) {
 			return l

@@ -100,6 +100,9 @@ func (b graphBound) hasDenyingPath(check *Check, isAccepted linkFilter, reasons 
 		}
 	}
 	deniedGroups = b.appendGroups(deniedGroups, mayExist)
+	if isCause(b.getEveryoneMembership(check.Subject)) {
+		deniedGroups = append(deniedGroups, everyone)
+	}
 	return b.findMatchingGrant(check, mayExist, func(l *link) bool {
 		return isAccepted(l) && (isCause(l) || slices.Contains(deniedGroups, l.grantee))
 	}) != nil

@@ -32,6 +32,23 @@ func (s *scenario) addRemoveMember(member grantee, group string) *Write {
 	return s.addWrite(&pb.Write{Operation: &pb.Write_RemoveMember{RemoveMember: request}})
 }
 
+// addEveryoneGrant makes named a grant to everyone on another resource, which bob checks.
+func (s *scenario) addEveryoneGrant(named *pb.Grant) {
+	g := s.addGrant("", GraphPrefix+"public/a")
+	s.getLastWrite().Request.GetGrant().Group = everyone.group
+	named.GrantId, named.Subject, named.Resource, named.ExpiresAt = g.GrantId, "bob", g.Resource, g.ExpiresAt
+}
+
+func (s *scenario) addSuspension(subject string) *Write {
+	request := &pb.SuspensionRequest{OperationId: s.newOperationID(), Subject: subject}
+	return s.addWrite(&pb.Write{Operation: &pb.Write_SuspendSubject{SuspendSubject: request}})
+}
+
+func (s *scenario) addReinstatement(subject string) *Write {
+	request := &pb.SuspensionRequest{OperationId: s.newOperationID(), Subject: subject}
+	return s.addWrite(&pb.Write{Operation: &pb.Write_ReinstateSubject{ReinstateSubject: request}})
+}
+
 var alice = grantee{subject: "alice"}
 
 // graphCases edit newGroupScenario. Each lists all reasons that a check may then give for the named grant.
@@ -102,6 +119,37 @@ var graphCases = []struct {
 		named.Subject = "sre"
 	}},
 	{"subject with the group's name", "NO_GRANT", func(_ *scenario, named *pb.Grant) { named.Subject = "sre" }},
+	{"grant to everyone", "ALLOWED", func(s *scenario, named *pb.Grant) { s.addEveryoneGrant(named) }},
+	{"everyone and a revoked subject", "ALLOWED", func(s *scenario, named *pb.Grant) { s.addEveryoneGrant(named); s.addRevokeSubject("bob") }},
+	{"everyone and a suspension", "REVOKED", func(s *scenario, named *pb.Grant) { s.addEveryoneGrant(named); s.addSuspension("bob") }},
+	{"everyone after a suspension", "REVOKED", func(s *scenario, named *pb.Grant) { s.addSuspension("bob"); s.addEveryoneGrant(named) }},
+	{"everyone and another's suspension", "ALLOWED", func(s *scenario, named *pb.Grant) { s.addEveryoneGrant(named); s.addSuspension("eve") }},
+	{"everyone and an unknown suspension", "ALLOWED REVOKED", func(s *scenario, named *pb.Grant) {
+		s.addEveryoneGrant(named)
+		s.addSuspension("bob").Err = errUnknown
+	}},
+	{"everyone and a reinstatement", "ALLOWED", func(s *scenario, named *pb.Grant) {
+		s.addEveryoneGrant(named)
+		s.addSuspension("bob")
+		s.addReinstatement("bob")
+	}},
+	{"everyone and an unknown reinstatement", "ALLOWED REVOKED", func(s *scenario, named *pb.Grant) {
+		s.addEveryoneGrant(named)
+		s.addSuspension("bob")
+		s.addReinstatement("bob").Err = errUnknown
+	}},
+	{"everyone and a second suspension", "REVOKED", func(s *scenario, named *pb.Grant) {
+		s.addEveryoneGrant(named)
+		s.addSuspension("bob")
+		s.addReinstatement("bob")
+		s.addSuspension("bob")
+	}},
+	{"expired grant to everyone after a reinstatement", "EXPIRED", func(s *scenario, named *pb.Grant) {
+		s.addEveryoneGrant(named)
+		s.addSuspension("bob")
+		s.addReinstatement("bob")
+		s.now += 61 * second
+	}},
 	{"two segments for one wildcard", "NO_GRANT", func(_ *scenario, named *pb.Grant) { named.Resource += "/b" }},
 }
 
