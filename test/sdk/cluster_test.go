@@ -57,6 +57,9 @@ func TestPackages(t *testing.T) {
 			t.Run("the test server has callers and time", f.testTestServer)
 			t.Run("a minted ID is replaceable", f.testMintedIDIsReplaceable)
 			t.Run("a response ends with its access", f.testResponseEndsWithItsAccess)
+			if f.name == "java" {
+				t.Run("a WebSocket ends with its access", f.testWebSocketEndsWithItsAccess)
+			}
 			t.Run("the middleware protects the service", f.testMiddleware)
 		})
 	}
@@ -182,9 +185,7 @@ func (f *fixture) testMiddleware(t *testing.T) {
 	_, err := f.admin.Revoke(t.Context(), &pb.RevokeRequest{GrantId: grantID})
 	harness.RequireNoError(t, err)
 	requireStatus("été", header, http.StatusForbidden)
-	handshake := http.Header{
-		"Connection": {"Upgrade"}, "Upgrade": {"websocket"}, "Sec-Websocket-Version": {"13"}, "Sec-Websocket-Key": {"AAAAAAAAAAAAAAAAAAAAAA=="},
-	}
+	handshake := newHandshakeHeader()
 	requireStatus("live", handshake, http.StatusUnauthorized)
 	handshake.Set("X-Subject", t.Name())
 	requireStatus("live", handshake, http.StatusForbidden)

@@ -19,6 +19,7 @@ import jakarta.servlet.ServletResponse;
 import jakarta.servlet.http.HttpServlet;
 import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletResponse;
+import jakarta.websocket.OnMessage;
 import jakarta.websocket.server.ServerEndpoint;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -29,6 +30,7 @@ import java.time.Instant;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.apache.catalina.Context;
@@ -43,9 +45,16 @@ public final class Service extends HttpServlet {
       .registerTypeAdapter(Duration.class, (JsonDeserializer<Duration>) (json, type, context) -> Duration.parse("PT" + json.getAsString()))
       .create();
 
-  /** A WebSocket that accepts every handshake that reaches it. */
+  private static final AtomicInteger MESSAGE_COUNT = new AtomicInteger();
+
+  /** A WebSocket that accepts every handshake that reaches it, and counts and echoes its messages. */
   @ServerEndpoint("/reports/live")
   public static final class LiveReport {
+    @OnMessage
+    public String echoMessage(String message) {
+      MESSAGE_COUNT.incrementAndGet();
+      return message;
+    }
   }
 
   public static void main(String[] arguments) throws LifecycleException {
@@ -93,6 +102,10 @@ public final class Service extends HttpServlet {
 
   @Override
   protected void doGet(HttpServletRequest request, HttpServletResponse response) throws IOException {
+    if (request.getServletPath().equals("/message-count")) {
+      response.getWriter().print(MESSAGE_COUNT);
+      return;
+    }
     if (request.getServletPath().equals("/async/stream")) {
       AsyncContext context = request.startAsync();
       context.setTimeout(0);

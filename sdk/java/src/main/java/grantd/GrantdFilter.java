@@ -15,6 +15,7 @@ import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletRequestWrapper;
 import jakarta.servlet.http.HttpServletResponse;
 import jakarta.servlet.http.HttpServletResponseWrapper;
+import jakarta.servlet.http.HttpUpgradeHandler;
 import jakarta.servlet.http.Part;
 import java.io.BufferedReader;
 import java.io.FilterReader;
@@ -28,7 +29,7 @@ import java.util.function.Function;
 
 /**
  * A servlet filter that passes a request on only if its check allows, and fails its reads and writes when that access ends.
- * No other file needs the Servlet API.
+ * Only this file and WebSocketGuard need the Servlet API.
  */
 public final class GrantdFilter implements Filter {
   /** The name of the request attribute in which a servlet finds the CheckResponse. */
@@ -107,6 +108,13 @@ public final class GrantdFilter implements Filter {
     @Override
     public AsyncContext startAsync() {
       return startAsync(this, response);
+    }
+
+    @Override
+    public <T extends HttpUpgradeHandler> T upgrade(Class<T> handlerClass) throws IOException, ServletException {
+      T handler = super.upgrade(handlerClass);
+      WebSocketGuard.startGuard(handler, session);
+      return handler;
     }
 
     @Override

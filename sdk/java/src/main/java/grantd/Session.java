@@ -52,6 +52,15 @@ final class Session {
     return refusal;
   }
 
+  synchronized long getNanosUntilNextCheck() {
+    return nextCheckAt - System.nanoTime();
+  }
+
+  /** Returns how long the last allow still holds if grantd cannot decide. */
+  synchronized long getNanosUntilDeadline() {
+    return deadline - System.nanoTime();
+  }
+
   private void repeatCheck() {
     try {
       renewAllow();
