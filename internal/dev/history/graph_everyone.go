@@ -16,7 +16,9 @@ func (b graphBound) getEveryoneMembership(subject string) *link {
 	lastIndex := max(b.index, b.lastIndex)
 	for _, suspension := range b.suspensions[subject] {
 		mustLift := func(op *operation) bool { return op.effect.last <= b.index && op.effect.first > suspension.effect.last }
-		mayLift := func(op *operation) bool { return op.effect.first <= lastIndex && op.effect.last >= suspension.effect.first }
+		mayLift := func(op *operation) bool {
+			return op.effect.first <= lastIndex && op.effect.last >= suspension.effect.first
+		}
 		if !slices.ContainsFunc(b.reinstatements[subject], mustLift) {
 			l.revoked.first = min(l.revoked.first, suspension.effect.first)
 		}
