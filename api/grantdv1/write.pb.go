@@ -3032,8 +3032,8 @@ type RevokeTokenRequest struct {
 	// 48 lowercase hexadecimal digits: 16 for the token's "exp" in Unix nanoseconds, and the first 32 of the SHA-256 of its decoded payload.
 	TokenId string `protobuf:"bytes,2,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
 	Reason  string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
-	// From cluster format 6, for admins: revokes instead every token of subject that expires no later than token_id,
-	// and was issued no later than issued_at. The audit log records a sign-out beyond the limit in this form.
+	// From cluster format 6, for admins: revokes instead every token of subject that was issued no later than issued_at, and each one
+	// without "iat" that expires no later than token_id. The audit log records a sign-out beyond the limit in this form.
 	Subject string `protobuf:"bytes,4,opt,name=subject,proto3" json:"subject,omitempty"`
 	// Required with subject.
 	IssuedAt      *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=issued_at,json=issuedAt,proto3" json:"issued_at,omitempty"`

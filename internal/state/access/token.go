@@ -3,7 +3,6 @@ package access
 import (
 	"crypto/sha256"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 
@@ -20,8 +19,8 @@ type TokenRevocations struct {
 	// revokedTokens ascends by ID. Its array is shared with earlier copies unless ownsRevokedTokens.
 	revokedTokens     []RevokedToken
 	ownsRevokedTokens bool
-	// cutoffsBySubject has the ID of each element of revokedTokens that is a subject's cutoff. It is replaced instead of changed.
-	cutoffsBySubject map[string]string
+	// cutoffsBySubject has the ID of each subject's cutoff. A cutoff is never removed, because a token can have any lifetime.
+	cutoffsBySubject shardedMap[string, string]
 	// tokenCutoff is nil unless a restore has lowered the floor. See RaiseTokenCutoff.
 	tokenCutoff *wire.Caller
 }
@@ -39,7 +38,8 @@ func (r *TokenRevocations) IsTokenRevoked(id string) bool {
 	return isRevoked
 }
 
-// A subject's cutoff is stored as a revoked token. Its ID has an expiry and an issue time, and refuses the subject's tokens up to both.
+// A subject's cutoff is stored as a revoked token. Its ID has an expiry and an issue time. It refuses the subject's tokens
+// up to that issue time, and those without an issue time up to that expiry.
 // The separator, which is in no token's ID, and a hash of the subject follow.
 const (
 	cutoffSeparator = "-"
@@ -51,42 +51,40 @@ func (r *TokenRevocations) isRevoked(caller *wire.Caller) bool {
 	if caller.GetTokenId() == "" {
 		return false
 	}
-	cutoff, exists := r.cutoffsBySubject[caller.GetSubject()]
-	return r.IsTokenRevoked(caller.TokenId) || exists && r.NewSubjectCutoff(caller).ID == cutoff
+	return r.IsTokenRevoked(caller.TokenId) || r.precedesSubjectCutoff(caller)
+}
+
+func (r *TokenRevocations) precedesSubjectCutoff(caller *wire.Caller) bool {
+	cutoff := r.cutoffsBySubject.getValue(caller.Subject)
+	if cutoff == "" {
+		return false
+	}
+	expiry, issue := formatTokenTimes(caller)
+	if caller.IssuedUnixNanos == 0 {
+		return expiry <= cutoff[:timeLength]
+	}
+	return issue <= cutoff[timeLength:2*timeLength]
+}
+
+// formatTokenTimes returns the times of the token of caller in the form of a cutoff's ID.
+func formatTokenTimes(caller *wire.Caller) (expiry, issue string) {
+	return caller.TokenId[:min(len(caller.TokenId), timeLength)], model.GetTokenIDPrefix(model.Time(caller.IssuedUnixNanos))
 }
 
 // FindSubjectCutoff returns the cutoff that subject has revoked.
 func (r *TokenRevocations) FindSubjectCutoff(subject string) (cutoff RevokedToken, exists bool) {
-	id, exists := r.cutoffsBySubject[subject]
-	return RevokedToken{ID: id, Revoker: subject}, exists
+	id := r.cutoffsBySubject.getValue(subject)
+	return RevokedToken{ID: id, Revoker: subject}, id != ""
 }
 
 // NewSubjectCutoff returns the lowest cutoff that refuses the token of caller, and every token that the present cutoff refuses.
 func (r *TokenRevocations) NewSubjectCutoff(caller *wire.Caller) RevokedToken {
-	expiry, issue := caller.TokenId[:min(len(caller.TokenId), timeLength)], model.GetTokenIDPrefix(model.Time(caller.IssuedUnixNanos))
-	if present, exists := r.cutoffsBySubject[caller.Subject]; exists {
+	expiry, issue := formatTokenTimes(caller)
+	if present := r.cutoffsBySubject.getValue(caller.Subject); present != "" {
 		expiry, issue = max(expiry, present[:timeLength]), max(issue, present[timeLength:2*timeLength])
 	}
 	id := fmt.Sprintf("%s%s%s%x", expiry, issue, cutoffSeparator, sha256.Sum256([]byte(caller.Subject)))
 	return RevokedToken{ID: id[:model.TokenIDLength], Revoker: caller.Subject}
-}
-
-func (r *TokenRevocations) updateCutoffs(token RevokedToken, isAdded bool) {
-	if !strings.Contains(token.ID, cutoffSeparator) {
-		return
-	}
-	cutoffs := map[string]string{token.Revoker: token.ID}
-	maps.Copy(cutoffs, r.cutoffsBySubject)
-	if r.cutoffsBySubject = cutoffs; !isAdded {
-		delete(cutoffs, token.Revoker)
-	}
-}
-
-// RemoveSubjectCutoff removes a result of FindSubjectCutoff from a result of Clone.
-func (r *TokenRevocations) RemoveSubjectCutoff(cutoff RevokedToken) {
-	r.revokedTokens = slices.DeleteFunc(slices.Clone(r.revokedTokens), func(token RevokedToken) bool { return token == cutoff })
-	r.ownsRevokedTokens = true
-	r.updateCutoffs(cutoff, false)
 }
 
 func newRevokedTokenError(caller *wire.Caller) *apierror.Error {
@@ -106,24 +104,23 @@ func (r *TokenRevocations) CountRevokedTokens(revoker string, floor model.Time) 
 	return count
 }
 
-// RevokeToken adds a token that is not revoked yet to a result of Clone or NewPolicy.
+// RevokeToken adds a token that is not revoked yet to a result of Clone or NewPolicy. A cutoff replaces that of its subject.
 func (r *TokenRevocations) RevokeToken(token RevokedToken) {
+	if strings.Contains(token.ID, cutoffSeparator) {
+		r.cutoffsBySubject.setValue(token.Revoker, token.ID)
+		return
+	}
 	if !r.ownsRevokedTokens {
 		r.revokedTokens, r.ownsRevokedTokens = slices.Clone(r.revokedTokens), true
 	}
 	index, _ := r.findRevokedToken(token.ID)
 	r.revokedTokens = slices.Insert(r.revokedTokens, index, token)
-	r.updateCutoffs(token, true)
 }
 
 // RemoveExpiredTokens removes from a result of Clone at most maxCount revoked tokens that have expired before floor, and returns them.
-// It leaves the keptCount that have expired last.
-func (r *TokenRevocations) RemoveExpiredTokens(floor model.Time, maxCount, keptCount int) []RevokedToken {
+func (r *TokenRevocations) RemoveExpiredTokens(floor model.Time, maxCount int) []RevokedToken {
 	expiredCount, _ := r.findRevokedToken(model.GetTokenIDPrefix(floor))
-	removed := r.revokedTokens[:min(max(0, expiredCount-keptCount), maxCount)]
-	for _, token := range removed {
-		r.updateCutoffs(token, false)
-	}
+	removed := r.revokedTokens[:min(expiredCount, maxCount)]
 	r.revokedTokens = r.revokedTokens[len(removed):]
 	return removed
 }

@@ -28,6 +28,7 @@ func (p *Policy) Clone() *Policy {
 	clone.reusesByLowercase.markShared()
 	clone.retiredAuthorities = maps.Clone(p.retiredAuthorities)
 	clone.Tokens.ownsRevokedTokens = false
+	clone.Tokens.cutoffsBySubject.markShared()
 	return &clone
 }
 

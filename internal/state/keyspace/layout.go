@@ -28,6 +28,7 @@ import (
 //	U subject                          wire.StoredReinstatements
 //	V hash(8)                          wire.StoredSpellings
 //	W hash(8)                          wire.StoredShapes
+//	X token ID(48)                     empty: a revoked token that has expired, which a lower floor would make valid again
 //	a subject 0x00 role                wire.StoredRoleBinding
 //	b bucket kind hash(8) grant ID     empty: a listing entry
 //	c serial number                    empty: a revoked certificate
@@ -78,6 +79,7 @@ const (
 	PrefixReinstatements     = 'U'
 	PrefixSpellings          = 'V'
 	PrefixShapes             = 'W'
+	PrefixExpiredToken       = 'X'
 	PrefixSuspensionHistory  = 'Y'
 	PrefixRole               = 'a'
 	PrefixListing            = 'b'

@@ -74,8 +74,9 @@ func (w RestoreWriter) LowerFloor(
 	t.Imports.recordReclaimedImports()
 	endedGrantCount = w.endGrantsAfter(floor, presentTime)
 	w.lowerPurgeTimes(presentTime)
-	// The revocations of tokens that had expired by the old floor may be deleted. The cutoff refuses
-	// all such tokens of a provider with a correct clock, and the audit log names those of any other.
+	// The policy may lack the revoked tokens that had expired by the old floor. The cutoff refuses
+	// all such tokens of a provider with a correct clock. For any other, Format6 keeps their IDs, and the audit log names recent ones.
+	w.restoreExpiredTokens(floor)
 	t.putValue(tokenCutoffKey, t.Policy.getMutableAccess().Tokens.RaiseTokenCutoff(presentTime, t.Summary.Floor))
 	w.rewindAudit(floor, closeOperation)
 	// The accepted time may be the wrong one, and would admit the same step again.

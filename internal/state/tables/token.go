@@ -9,18 +9,16 @@ import (
 	"polaris.example/grantd/internal/wire"
 )
 
-const (
-	// purgedTokensPerRevocation exceeds 1, so that expired tokens do not accumulate.
-	purgedTokensPerRevocation = 4
-	// KeptExpiredTokenCount is the number of revocations that remain after their tokens' expiry, in case the floor is wrong.
-	KeptExpiredTokenCount = 4096
-)
+// purgedTokensPerRevocation exceeds 1, so that expired tokens do not accumulate in the policy.
+const purgedTokensPerRevocation = 4
 
 var tokenCutoffKey = []byte{keyspace.PrefixMetadata, 't'}
 
 func newRevokedTokenKey(token access.RevokedToken) []byte {
 	return []byte(string(keyspace.PrefixRevokedToken) + token.ID + token.Revoker)
 }
+
+func newExpiredTokenKey(id string) []byte { return append([]byte{keyspace.PrefixExpiredToken}, id...) }
 
 func (l loader) loadRevokedTokens(policy *access.Policy) {
 	if cutoff := (&wire.Caller{}); l.getValue(tokenCutoffKey, cutoff) {
@@ -32,16 +30,32 @@ func (l loader) loadRevokedTokens(policy *access.Policy) {
 	})
 }
 
-// RevokeToken refuses a token that is not revoked yet, and deletes some that have expired.
+// RevokeToken refuses a token that is not revoked yet, and removes from the policy some that have expired.
 func (w PolicyWriter) RevokeToken(token access.RevokedToken) {
-	policy, keptCount := w.getMutableAccess(), 0
-	if w.transaction.HasRule(migration.ExpiredSignOutsAreKept) {
-		keptCount = KeptExpiredTokenCount
-	}
-	for _, expired := range policy.Tokens.RemoveExpiredTokens(w.transaction.Summary.Floor, purgedTokensPerRevocation, keptCount) {
-		w.transaction.deleteKey(newRevokedTokenKey(expired))
+	t := w.transaction
+	for _, expired := range w.getMutableAccess().Tokens.RemoveExpiredTokens(t.Summary.Floor, purgedTokensPerRevocation) {
+		t.deleteKey(newRevokedTokenKey(expired))
+		if t.HasRule(migration.ExpiredSignOutsAreKept) {
+			t.putKey(newExpiredTokenKey(expired.ID))
+		}
 	}
 	w.putRevokedToken(token)
+}
+
+// restoreExpiredTokens returns to the policy the revoked tokens that expire at or after floor. They count toward no subject's limit.
+func (w RestoreWriter) restoreExpiredTokens(floor model.Time) {
+	t := w.transaction
+	var ids []string
+	end := getPrefixEnd([]byte{keyspace.PrefixExpiredToken})
+	t.scanRange(newExpiredTokenKey(model.GetTokenIDPrefix(floor)), end, func(key, _ []byte) bool {
+		ids = append(ids, string(key[1:]))
+		return true
+	})
+	for _, id := range ids {
+		if !t.Summary.Access.Tokens.IsTokenRevoked(id) {
+			t.Policy.putRevokedToken(access.RevokedToken{ID: id})
+		}
+	}
 }
 
 // RevokeTokensUpTo raises the cutoff of request.Subject to the times of request. It reports whether the cutoff has changed.
@@ -56,7 +70,6 @@ func (w PolicyWriter) raiseSubjectCutoff(request *pb.RevokeTokenRequest, putCuto
 	})
 	previous, exists := tokens.FindSubjectCutoff(request.Subject)
 	if exists {
-		tokens.RemoveSubjectCutoff(previous)
 		w.transaction.deleteKey(newRevokedTokenKey(previous))
 	}
 	putCutoff(cutoff)

@@ -12,7 +12,6 @@ import (
 	"polaris.example/grantd/internal/state"
 	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/statetest"
-	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/state/writes/accesscontrol"
 	"polaris.example/grantd/internal/wire"
 )
@@ -91,12 +90,7 @@ func TestSignOutBeyondTheLimitRevokesTheSubjectsEarlierTokens(t *testing.T) {
 		for _, caller := range []*wire.Caller{ofOtherSubject, later, shortLived, statetest.NewCaller("alice")} {
 			statetest.RequireReason(t, policy.AuthenticateByFloor(caller, f.Now), statetest.Succeeded)
 		}
-		testutil.RequireEqual(
-			t,
-			"the stored tokens",
-			policy.Tokens.CountRevokedTokens("alice", model.MinTime),
-			accesscontrol.MaxRevokedTokenCount+1,
-		)
+		testutil.RequireEqual(t, "the stored tokens", policy.Tokens.CountRevokedTokens("alice", model.MinTime), accesscontrol.MaxRevokedTokenCount)
 		f.ReopenMachine(state.Options{})
 	}
 }
@@ -131,49 +125,67 @@ func TestSubjectAtTheLimitRevokesSinglyAgainAfterTheExpiries(t *testing.T) {
 	}
 }
 
-func TestExpiredCutoffIsPurgedAndRestoredByALoweredFloor(t *testing.T) {
+func revokeTokensOfOthers(f *statetest.Fixture, count int) {
+	var writes []*pb.Write
+	for number := range count {
+		writes = append(writes, newTokenRevocation(f, newTokenCaller(f, "bob", number)))
+	}
+	f.ApplyEntry(f.NewEntry(statetest.NewCaller("admin"), writes...))
+}
+
+func TestSignOutCutoffRefusesAnEarlierTokenWithALaterExpiry(t *testing.T) {
+	f := statetest.NewFixture(t)
+	issueToken := func(lifetime time.Duration) *wire.Caller {
+		f.Now = f.Now.Add(time.Second)
+		expiresAt := f.Now.Add(lifetime)
+		return &wire.Caller{
+			Subject: "alice", IssuedUnixNanos: int64(f.Now), NotAfterUnixNanos: int64(expiresAt), TokenId: model.NewTokenID(expiresAt, nil),
+		}
+	}
+	shortLived, longLived := issueToken(time.Hour), issueToken(24*time.Hour)
+	for range accesscontrol.MaxRevokedTokenCount + 1 {
+		caller := issueToken(time.Hour)
+		f.ExpectWriteBy(caller, newTokenRevocation(f, caller), statetest.Succeeded)
+	}
+	later, withoutIssueTime := issueToken(24*time.Hour), issueToken(24*time.Hour)
+	withoutIssueTime.IssuedUnixNanos = 0
+	for range 2 {
+		policy := f.Machine.GetSummary().Access
+		testutil.RequireEqual(t, "the validity with an earlier expiry", policy.IsCredentialValid(shortLived, f.Now), false)
+		testutil.RequireEqual(t, "the validity with a later expiry", policy.IsCredentialValid(longLived, f.Now), false)
+		testutil.RequireEqual(t, "the validity with a later issue time", policy.IsCredentialValid(later, f.Now), true)
+		testutil.RequireEqual(t, "the validity without an issue time", policy.IsCredentialValid(withoutIssueTime, f.Now), true)
+		// The cutoff must outlast the revocations of the signed-out tokens.
+		f.Now = f.Now.Add(2 * time.Hour)
+		revokeTokensOfOthers(f, accesscontrol.MaxRevokedTokenCount)
+		f.ReopenMachine(state.Options{})
+	}
+}
+
+func TestExpiredRevocationsLeaveThePolicy(t *testing.T) {
+	f := statetest.NewFixture(t)
+	revokeTokensOfOthers(f, 8)
+	f.Now = f.Now.Add(2 * time.Hour)
+	revokeTokensOfOthers(f, 3)
+	f.ReopenMachine(state.Options{})
+	testutil.RequireEqual(t, "the tokens in the policy", f.Machine.GetSummary().Access.Tokens.CountRevokedTokens("admin", model.MinTime), 3)
+}
+
+func TestLoweredFloorKeepsTheCutoffOfASubject(t *testing.T) {
 	f := statetest.NewFixture(t)
 	f.AdvanceTime(time.Second)
 	lastCorrectTime := f.Now
 	f.Now = f.Now.Add(2 * time.Hour)
-	hasCutoff := func() bool {
-		_, exists := f.Machine.GetSummary().Access.Tokens.FindSubjectCutoff("alice")
-		return exists
-	}
-	revokeTokens := func(count int) {
-		var writes []*pb.Write
-		for number := range count {
-			writes = append(writes, newTokenRevocation(f, newTokenCaller(f, "bob", number)))
-		}
-		f.ApplyEntry(f.NewEntry(statetest.NewCaller("admin"), writes...))
-	}
-	tokenID := newTokenCaller(f, "alice", 0).TokenId
-	f.RunWrite("admin", `revoke_token {token_id: %q subject: "alice" issued_at {seconds: 1}}`, tokenID)
-	f.Now = f.Now.Add(time.Second)
-	revokeTokens(tables.KeptExpiredTokenCount)
-	testutil.RequireEqual(t, "the cutoff exists before its expiry", hasCutoff(), true)
+	token := newTokenCaller(f, "alice", 0)
+	token.IssuedUnixNanos = int64(f.Now)
+	f.RunWrite("admin", `revoke_token {token_id: %q subject: "alice" issued_at {seconds: %d}}`, token.TokenId, f.Now.ToProto().Seconds+1)
 	f.Now = f.Now.Add(2 * time.Hour)
-	revokeTokens(1)
-	testutil.RequireEqual(t, "the cutoff exists after the purge", hasCutoff(), false)
+	revokeTokensOfOthers(f, 1)
 	f.Now = lastCorrectTime.Add(time.Minute)
 	f.RestoreState(lastCorrectTime)
-	testutil.RequireEqual(t, "the cutoff exists after the restore", hasCutoff(), true)
-}
-
-func TestOnlyTheLastExpiredRevocationsAreKept(t *testing.T) {
-	f := statetest.NewFixture(t)
-	revokeTokens := func(count int) {
-		var writes []*pb.Write
-		for number := range count {
-			writes = append(writes, newTokenRevocation(f, newTokenCaller(f, "alice", number)))
-		}
-		f.ApplyEntry(f.NewEntry(statetest.NewCaller("admin"), writes...))
-	}
-	revokeTokens(tables.KeptExpiredTokenCount + 8)
-	f.Now = f.Now.Add(2 * time.Hour)
-	revokeTokens(3)
-	storedCount := f.Machine.GetSummary().Access.Tokens.CountRevokedTokens("admin", model.MinTime)
-	testutil.RequireEqual(t, "the stored tokens", storedCount, tables.KeptExpiredTokenCount+3)
+	f.AcceptGrantsAsRecovery()
+	refusal := f.Machine.GetSummary().Access.AuthenticateByFloor(token, model.Time(token.IssuedUnixNanos))
+	statetest.RequireReason(t, refusal, apierror.Unauthenticated, "is revoked")
 }
 
 // The provider's clock is wrong too, and the first sign-out leaves the audit log before the floor is lowered.
@@ -190,6 +202,8 @@ func TestSignOutUnderAWrongTimeOutlastsItsAuditRecord(t *testing.T) {
 			caller.IssuedUnixNanos = int64(f.Now)
 			f.ExpectWriteBy(caller, newTokenRevocation(f, caller), statetest.Succeeded)
 			tokens = append(tokens, caller)
+			f.Now = f.Now.Add(time.Second)
+			revokeTokensOfOthers(f, 4200)
 		}
 		f.Now = lastCorrectTime.Add(time.Hour)
 		f.RestoreState(lastCorrectTime)
