@@ -98,6 +98,19 @@ func (o atomicOperation) ValidateProposal() *apierror.Error {
 	return nil
 }
 
+// NeedsNoClock requires that the preconditions hold by the floor, because a record that is live by the floor may have expired.
+func (o atomicOperation) NeedsNoClock(e *execution.Context) bool {
+	needsClock := func(step *pb.Write) bool {
+		if restriction, isRestriction := newOperation(step).(execution.Restriction); isRestriction {
+			return !restriction.NeedsNoClock(e)
+		}
+		return !writekind.IsRevocation(step)
+	}
+	return e.HasRule(migration.AtomicRemovalsNeedNoClock) && !writekind.RequiresLiveRecord(o.AtomicWriteRequest) &&
+		!slices.ContainsFunc(writekind.ListAtomicWrites(o.AtomicWriteRequest), needsClock) &&
+		!slices.ContainsFunc(o.Preconditions, func(required *pb.Precondition) bool { return checkPrecondition(e, required) != nil })
+}
+
 func (o atomicOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
 	for index, required := range o.Preconditions {
 		if refusal := checkPrecondition(e, required); refusal != nil {

@@ -48,6 +48,11 @@ func HasStep(write *pb.Write, isMatch func(step *pb.Write) bool) bool {
 	return false
 }
 
+// RequiresLiveRecord reports whether request has a precondition that a record has not ended, which only a clock can show.
+func RequiresLiveRecord(request *pb.AtomicWriteRequest) bool {
+	return slices.ContainsFunc(request.GetPreconditions(), func(required *pb.Precondition) bool { return !required.GetAbsent() })
+}
+
 // copyOperation sets in target the field with the number of the operation of source, and reports whether there is one.
 func copyOperation(target, source proto.Message) (isCopied bool) {
 	source.ProtoReflect().Range(func(sourceField protoreflect.FieldDescriptor, value protoreflect.Value) bool {

@@ -120,6 +120,9 @@ func IsRevocation(write *pb.Write) bool {
 	if rule := write.GetPutDenyRule(); rule != nil {
 		return rule.CreateOnly && rule.ExpiresAt != nil
 	}
+	if atomic := write.GetAtomicWrite(); len(atomic.GetWrites()) > 0 {
+		return !RequiresLiveRecord(atomic) && AreRevocations(ListAtomicWrites(atomic))
+	}
 	kind := GetKind(write)
 	return kind != nil && kind.Class == pb.WriteDeclaration_REVOCATION
 }

@@ -231,7 +231,9 @@ func isAdminBinding(request *pb.RoleRequest) bool {
 func appendRevocations(revocations []*pb.Write, event *pb.AuditEvent) []*pb.Write {
 	isNarrowing := len(event.GetChange().GetRemovedActions()) > 0 || event.GetChange().GetKind() == pb.Change_ENTITLEMENT_NARROWED
 	write := event.GetWrite()
-	if writekind.IsRevocation(write) || isNarrowing || write.GetDeleteDirectoryEntry() != nil || write.GetRecordImport() != nil {
+	// Each step of an atomic write has an event of its own.
+	isRevocation := writekind.IsRevocation(write) && write.GetAtomicWrite() == nil
+	if isRevocation || isNarrowing || write.GetDeleteDirectoryEntry() != nil || write.GetRecordImport() != nil {
 		revocations = append(revocations, newRepetition(event))
 	}
 	if isReleaseOfExtension(event) {

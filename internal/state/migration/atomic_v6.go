@@ -6,3 +6,6 @@ var AtomicEventsOmitIneffectiveSteps = newRule(Format6, "AtomicEventsOmitIneffec
 
 // AtomicWritesCountOwnGroups counts the earlier steps of an atomic write toward the limit on the groups of one member.
 var AtomicWritesCountOwnGroups = newRule(Format6, "AtomicWritesCountOwnGroups")
+
+// AtomicRemovalsNeedNoClock runs an atomic write during a clock outage if none of its steps and preconditions depends on the time.
+var AtomicRemovalsNeedNoClock = newRule(Format6, "AtomicRemovalsNeedNoClock")
