@@ -524,8 +524,10 @@ type ReportNodeKeysRequest struct {
 	ServerKey          []byte `protobuf:"bytes,4,opt,name=server_key,json=serverKey,proto3" json:"server_key,omitempty"`
 	// The authorities of the node's CA file that may name a subject. They count only for a voter.
 	AuthorityKeys [][]byte `protobuf:"bytes,5,rep,name=authority_keys,json=authorityKeys,proto3" json:"authority_keys,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// From cluster format 6, empty or parallel to authority_keys: the latest expiry of each key's certificates in the file.
+	AuthorityExpiries []*timestamppb.Timestamp `protobuf:"bytes,6,rep,name=authority_expiries,json=authorityExpiries,proto3" json:"authority_expiries,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ReportNodeKeysRequest) Reset() {
@@ -589,6 +591,13 @@ func (x *ReportNodeKeysRequest) GetServerKey() []byte {
 func (x *ReportNodeKeysRequest) GetAuthorityKeys() [][]byte {
 	if x != nil {
 		return x.AuthorityKeys
+	}
+	return nil
+}
+
+func (x *ReportNodeKeysRequest) GetAuthorityExpiries() []*timestamppb.Timestamp {
+	if x != nil {
+		return x.AuthorityExpiries
 	}
 	return nil
 }
@@ -2528,8 +2537,10 @@ type TrustRecord_Authority struct {
 	State          TrustRecord_Authority_State `protobuf:"varint,2,opt,name=state,proto3,enum=grantd.v1.TrustRecord_Authority_State" json:"state,omitempty"`
 	// The voters whose CA files have the authority, and those that have removed it. While it is REMOVED,
 	// removed_by has the voters whose files have lacked it since, and listed_by those of them that have added it again.
-	ListedBy      []string `protobuf:"bytes,3,rep,name=listed_by,json=listedBy,proto3" json:"listed_by,omitempty"`
-	RemovedBy     []string `protobuf:"bytes,4,rep,name=removed_by,json=removedBy,proto3" json:"removed_by,omitempty"`
+	ListedBy  []string `protobuf:"bytes,3,rep,name=listed_by,json=listedBy,proto3" json:"listed_by,omitempty"`
+	RemovedBy []string `protobuf:"bytes,4,rep,name=removed_by,json=removedBy,proto3" json:"removed_by,omitempty"`
+	// From cluster format 6, the latest expiry of the authority's certificates that a voter has reported.
+	ExpiresAt     *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2592,6 +2603,13 @@ func (x *TrustRecord_Authority) GetRemovedBy() []string {
 	return nil
 }
 
+func (x *TrustRecord_Authority) GetExpiresAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.ExpiresAt
+	}
+	return nil
+}
+
 var File_grantd_v1_cluster_proto protoreflect.FileDescriptor
 
 const file_grantd_v1_cluster_proto_rawDesc = "" +
@@ -2605,7 +2623,7 @@ const file_grantd_v1_cluster_proto_rawDesc = "" +
 	"\fgrpc_address\x18\x05 \x01(\tR\vgrpcAddress\x12\x19\n" +
 	"\bhttp_url\x18\x06 \x01(\tR\ahttpUrl\x12\x1b\n" +
 	"\tpeer_keys\x18\a \x03(\fR\bpeerKeys\x12!\n" +
-	"\fwitness_keys\x18\b \x03(\fR\vwitnessKeys\"\x85\a\n" +
+	"\fwitness_keys\x18\b \x03(\fR\vwitnessKeys\"\xc0\a\n" +
 	"\vTrustRecord\x12%\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x0f.grantd.v1.NodeR\x05nodes\x12\x1e\n" +
 	"\n" +
@@ -2628,13 +2646,15 @@ const file_grantd_v1_cluster_proto_rawDesc = "" +
 	"\vlast_change\x18\x03 \x01(\v2\x1f.grantd.v1.TrustRecord.RevisionR\n" +
 	"lastChange\x12\x1f\n" +
 	"\vserver_keys\x18\x04 \x03(\fR\n" +
-	"serverKeys\x1a\xf5\x01\n" +
+	"serverKeys\x1a\xb0\x02\n" +
 	"\tAuthority\x12'\n" +
 	"\x0fkey_fingerprint\x18\x01 \x01(\fR\x0ekeyFingerprint\x12<\n" +
 	"\x05state\x18\x02 \x01(\x0e2&.grantd.v1.TrustRecord.Authority.StateR\x05state\x12\x1b\n" +
 	"\tlisted_by\x18\x03 \x03(\tR\blistedBy\x12\x1d\n" +
 	"\n" +
-	"removed_by\x18\x04 \x03(\tR\tremovedBy\"E\n" +
+	"removed_by\x18\x04 \x03(\tR\tremovedBy\x129\n" +
+	"\n" +
+	"expires_at\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\texpiresAt\"E\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aTRUSTED\x10\x01\x12\v\n" +
@@ -2646,14 +2666,15 @@ const file_grantd_v1_cluster_proto_rawDesc = "" +
 	"\tsignature\x18\x03 \x01(\fR\tsignature\"p\n" +
 	"\x0fServerKeyChange\x12\x1b\n" +
 	"\tadded_key\x18\x01 \x01(\fR\baddedKey\x12@\n" +
-	"\vretirements\x18\x02 \x03(\v2\x1e.grantd.v1.ServerKeyRetirementR\vretirements\"\xc5\x01\n" +
+	"\vretirements\x18\x02 \x03(\v2\x1e.grantd.v1.ServerKeyRetirementR\vretirements\"\x90\x02\n" +
 	"\x15ReportNodeKeysRequest\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12/\n" +
 	"\x13expected_generation\x18\x03 \x01(\x04R\x12expectedGeneration\x12\x1d\n" +
 	"\n" +
 	"server_key\x18\x04 \x01(\fR\tserverKey\x12%\n" +
-	"\x0eauthority_keys\x18\x05 \x03(\fR\rauthorityKeys\"\x82\x02\n" +
+	"\x0eauthority_keys\x18\x05 \x03(\fR\rauthorityKeys\x12I\n" +
+	"\x12authority_expiries\x18\x06 \x03(\v2\x1a.google.protobuf.TimestampR\x11authorityExpiries\"\x82\x02\n" +
 	"\x0ePutNodeRequest\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12#\n" +
 	"\x04node\x18\x02 \x01(\v2\x0f.grantd.v1.NodeR\x04node\x124\n" +
@@ -2901,51 +2922,53 @@ var file_grantd_v1_cluster_proto_depIdxs = []int32{
 	28, // 3: grantd.v1.TrustRecord.authorities:type_name -> grantd.v1.TrustRecord.Authority
 	5,  // 4: grantd.v1.TrustRecord.retirements:type_name -> grantd.v1.ServerKeyRetirement
 	5,  // 5: grantd.v1.ServerKeyChange.retirements:type_name -> grantd.v1.ServerKeyRetirement
-	3,  // 6: grantd.v1.PutNodeRequest.node:type_name -> grantd.v1.Node
-	3,  // 7: grantd.v1.PutNodeRequest.expected_node:type_name -> grantd.v1.Node
-	6,  // 8: grantd.v1.PutNodeRequest.server_keys:type_name -> grantd.v1.ServerKeyChange
-	6,  // 9: grantd.v1.RemoveNodeRequest.server_keys:type_name -> grantd.v1.ServerKeyChange
-	3,  // 10: grantd.v1.StageNodeRequest.node:type_name -> grantd.v1.Node
-	6,  // 11: grantd.v1.StageNodeRequest.server_keys:type_name -> grantd.v1.ServerKeyChange
-	4,  // 12: grantd.v1.AcceptDataLossRequest.trust_record:type_name -> grantd.v1.TrustRecord
-	29, // 13: grantd.v1.GetStatusResponse.time_floor:type_name -> google.protobuf.Timestamp
-	30, // 14: grantd.v1.GetStatusResponse.error:type_name -> grantd.v1.Error
-	31, // 15: grantd.v1.GetStatusResponse.interval:type_name -> grantd.v1.Interval
-	32, // 16: grantd.v1.GetStatusResponse.lease_remaining:type_name -> google.protobuf.Duration
-	22, // 17: grantd.v1.GetStatusResponse.nodes:type_name -> grantd.v1.NodeStatus
-	25, // 18: grantd.v1.GetStatusResponse.membership:type_name -> grantd.v1.MembershipStatus
-	4,  // 19: grantd.v1.GetStatusResponse.trust_record:type_name -> grantd.v1.TrustRecord
-	23, // 20: grantd.v1.GetStatusResponse.proof:type_name -> grantd.v1.ProofStatus
-	29, // 21: grantd.v1.GetStatusResponse.last_log_floor:type_name -> google.protobuf.Timestamp
-	29, // 22: grantd.v1.GetStatusResponse.server_certificate_expires_at:type_name -> google.protobuf.Timestamp
-	29, // 23: grantd.v1.GetStatusResponse.ca_certificate_expires_at:type_name -> google.protobuf.Timestamp
-	31, // 24: grantd.v1.GetStatusResponse.witness_interval:type_name -> grantd.v1.Interval
-	21, // 25: grantd.v1.GetStatusResponse.authorities:type_name -> grantd.v1.AuthorityStatus
-	20, // 26: grantd.v1.GetStatusResponse.audit_archive:type_name -> grantd.v1.AuditArchiveStatus
-	19, // 27: grantd.v1.GetStatusResponse.log_archive:type_name -> grantd.v1.LogArchiveStatus
-	18, // 28: grantd.v1.GetStatusResponse.resources:type_name -> grantd.v1.ResourceStatus
-	32, // 29: grantd.v1.GetStatusResponse.max_clock_uncertainty:type_name -> google.protobuf.Duration
-	32, // 30: grantd.v1.GetStatusResponse.running_sync_duration:type_name -> google.protobuf.Duration
-	17, // 31: grantd.v1.GetStatusResponse.peer_statuses:type_name -> grantd.v1.GetStatusResponse
-	29, // 32: grantd.v1.AuditArchiveStatus.oldest_time:type_name -> google.protobuf.Timestamp
-	29, // 33: grantd.v1.AuthorityStatus.expires_at:type_name -> google.protobuf.Timestamp
-	32, // 34: grantd.v1.AuthorityStatus.idle_duration:type_name -> google.protobuf.Duration
-	3,  // 35: grantd.v1.NodeStatus.node:type_name -> grantd.v1.Node
-	31, // 36: grantd.v1.NodeStatus.interval:type_name -> grantd.v1.Interval
-	3,  // 37: grantd.v1.NodeStatus.committed_node:type_name -> grantd.v1.Node
-	3,  // 38: grantd.v1.NodeStatus.rejected_node:type_name -> grantd.v1.Node
-	1,  // 39: grantd.v1.ProofStatus.kind:type_name -> grantd.v1.ProofStatus.Kind
-	24, // 40: grantd.v1.ProofStatus.confirmers:type_name -> grantd.v1.ConfirmerStatus
-	2,  // 41: grantd.v1.ConfirmerStatus.state:type_name -> grantd.v1.ConfirmerStatus.State
-	32, // 42: grantd.v1.ConfirmerStatus.round_trip:type_name -> google.protobuf.Duration
-	29, // 43: grantd.v1.TrustRecord.Revision.time_floor:type_name -> google.protobuf.Timestamp
-	26, // 44: grantd.v1.TrustRecord.Machine.last_change:type_name -> grantd.v1.TrustRecord.Revision
-	0,  // 45: grantd.v1.TrustRecord.Authority.state:type_name -> grantd.v1.TrustRecord.Authority.State
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	29, // 6: grantd.v1.ReportNodeKeysRequest.authority_expiries:type_name -> google.protobuf.Timestamp
+	3,  // 7: grantd.v1.PutNodeRequest.node:type_name -> grantd.v1.Node
+	3,  // 8: grantd.v1.PutNodeRequest.expected_node:type_name -> grantd.v1.Node
+	6,  // 9: grantd.v1.PutNodeRequest.server_keys:type_name -> grantd.v1.ServerKeyChange
+	6,  // 10: grantd.v1.RemoveNodeRequest.server_keys:type_name -> grantd.v1.ServerKeyChange
+	3,  // 11: grantd.v1.StageNodeRequest.node:type_name -> grantd.v1.Node
+	6,  // 12: grantd.v1.StageNodeRequest.server_keys:type_name -> grantd.v1.ServerKeyChange
+	4,  // 13: grantd.v1.AcceptDataLossRequest.trust_record:type_name -> grantd.v1.TrustRecord
+	29, // 14: grantd.v1.GetStatusResponse.time_floor:type_name -> google.protobuf.Timestamp
+	30, // 15: grantd.v1.GetStatusResponse.error:type_name -> grantd.v1.Error
+	31, // 16: grantd.v1.GetStatusResponse.interval:type_name -> grantd.v1.Interval
+	32, // 17: grantd.v1.GetStatusResponse.lease_remaining:type_name -> google.protobuf.Duration
+	22, // 18: grantd.v1.GetStatusResponse.nodes:type_name -> grantd.v1.NodeStatus
+	25, // 19: grantd.v1.GetStatusResponse.membership:type_name -> grantd.v1.MembershipStatus
+	4,  // 20: grantd.v1.GetStatusResponse.trust_record:type_name -> grantd.v1.TrustRecord
+	23, // 21: grantd.v1.GetStatusResponse.proof:type_name -> grantd.v1.ProofStatus
+	29, // 22: grantd.v1.GetStatusResponse.last_log_floor:type_name -> google.protobuf.Timestamp
+	29, // 23: grantd.v1.GetStatusResponse.server_certificate_expires_at:type_name -> google.protobuf.Timestamp
+	29, // 24: grantd.v1.GetStatusResponse.ca_certificate_expires_at:type_name -> google.protobuf.Timestamp
+	31, // 25: grantd.v1.GetStatusResponse.witness_interval:type_name -> grantd.v1.Interval
+	21, // 26: grantd.v1.GetStatusResponse.authorities:type_name -> grantd.v1.AuthorityStatus
+	20, // 27: grantd.v1.GetStatusResponse.audit_archive:type_name -> grantd.v1.AuditArchiveStatus
+	19, // 28: grantd.v1.GetStatusResponse.log_archive:type_name -> grantd.v1.LogArchiveStatus
+	18, // 29: grantd.v1.GetStatusResponse.resources:type_name -> grantd.v1.ResourceStatus
+	32, // 30: grantd.v1.GetStatusResponse.max_clock_uncertainty:type_name -> google.protobuf.Duration
+	32, // 31: grantd.v1.GetStatusResponse.running_sync_duration:type_name -> google.protobuf.Duration
+	17, // 32: grantd.v1.GetStatusResponse.peer_statuses:type_name -> grantd.v1.GetStatusResponse
+	29, // 33: grantd.v1.AuditArchiveStatus.oldest_time:type_name -> google.protobuf.Timestamp
+	29, // 34: grantd.v1.AuthorityStatus.expires_at:type_name -> google.protobuf.Timestamp
+	32, // 35: grantd.v1.AuthorityStatus.idle_duration:type_name -> google.protobuf.Duration
+	3,  // 36: grantd.v1.NodeStatus.node:type_name -> grantd.v1.Node
+	31, // 37: grantd.v1.NodeStatus.interval:type_name -> grantd.v1.Interval
+	3,  // 38: grantd.v1.NodeStatus.committed_node:type_name -> grantd.v1.Node
+	3,  // 39: grantd.v1.NodeStatus.rejected_node:type_name -> grantd.v1.Node
+	1,  // 40: grantd.v1.ProofStatus.kind:type_name -> grantd.v1.ProofStatus.Kind
+	24, // 41: grantd.v1.ProofStatus.confirmers:type_name -> grantd.v1.ConfirmerStatus
+	2,  // 42: grantd.v1.ConfirmerStatus.state:type_name -> grantd.v1.ConfirmerStatus.State
+	32, // 43: grantd.v1.ConfirmerStatus.round_trip:type_name -> google.protobuf.Duration
+	29, // 44: grantd.v1.TrustRecord.Revision.time_floor:type_name -> google.protobuf.Timestamp
+	26, // 45: grantd.v1.TrustRecord.Machine.last_change:type_name -> grantd.v1.TrustRecord.Revision
+	0,  // 46: grantd.v1.TrustRecord.Authority.state:type_name -> grantd.v1.TrustRecord.Authority.State
+	29, // 47: grantd.v1.TrustRecord.Authority.expires_at:type_name -> google.protobuf.Timestamp
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_grantd_v1_cluster_proto_init() }

@@ -76,7 +76,7 @@ Not built: sending the list in the TLS handshake or in the stream's heartbeats. 
 Limits:
 
 - A new client can use a replaced machine until its first fetch, and for as long as it reaches no other node. `Config.Retirements` closes that for a caller that stores the list.
-- The record keeps the last 256 removed authorities, and 16 server keys for each machine. Format 5 also [forgot old retirements](../bugs/trust-record-forgets-retirements.md).
+- The record keeps the last 256 removed authorities and all that have not expired, and 16 server keys for each machine. Format 5 also [forgot old retirements](../bugs/trust-record-forgets-retirements.md).
 
 ## Cost
 

@@ -5,13 +5,14 @@ import (
 	"slices"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/model"
 )
 
 const (
 	// MaxReportedAuthorityCount limits ReportNodeKeysRequest.AuthorityKeys.
 	MaxReportedAuthorityCount = 256
 	// maxRefusedAuthorityCount limits the authorities that no voter has in its CA file. The record forgets the oldest.
-	// From cluster format 6, retired authorities do not count.
+	// From cluster format 6, retired authorities do not count, and it forgets only those whose certificates have expired.
 	maxRefusedAuthorityCount = 256
 )
 
@@ -46,7 +47,7 @@ func ListAuthorityKeys(record *pb.TrustRecord, state pb.TrustRecord_Authority_St
 func RetireAuthority(next *pb.TrustRecord, keyFingerprint []byte, keepsRetired bool) {
 	authority := findOrAddAuthority(next, keyFingerprint)
 	authority.State, authority.ListedBy, authority.RemovedBy = pb.TrustRecord_Authority_RETIRED, nil, nil
-	evictRefusedAuthorities(next, keepsRetired)
+	evictRefusedAuthorities(next, model.MinTime, keepsRetired)
 }
 
 // setVoterAuthorities records that the CA file of voter has exactly the authorities of keyFingerprints.
@@ -104,13 +105,24 @@ func countVote(authority *pb.TrustRecord_Authority, voters []string, voter strin
 	}
 }
 
-func evictRefusedAuthorities(next *pb.TrustRecord, keepsRetired bool) {
+// raiseAuthorityExpiries follows setVoterAuthorities. An expiry never decreases, because a restored file can have any earlier certificate.
+func raiseAuthorityExpiries(next *pb.TrustRecord, report *pb.ReportNodeKeysRequest) {
+	for index, expiresAt := range report.GetAuthorityExpiries() {
+		authority := FindAuthority(next, report.AuthorityKeys[index])
+		if authority.ExpiresAt == nil || expiresAt.AsTime().After(authority.ExpiresAt.AsTime()) {
+			authority.ExpiresAt = expiresAt
+		}
+	}
+}
+
+func evictRefusedAuthorities(next *pb.TrustRecord, floor model.Time, keepsRetired bool) {
 	refusedCount := 0
 	for index, authority := range slices.Backward(next.Authorities) {
 		if len(authority.ListedBy) > 0 || keepsRetired && authority.State == pb.TrustRecord_Authority_RETIRED {
 			continue
 		}
-		if refusedCount++; refusedCount > maxRefusedAuthorityCount {
+		hasExpired := authority.ExpiresAt != nil && model.TimeFromProto(authority.ExpiresAt) < floor
+		if refusedCount++; refusedCount > maxRefusedAuthorityCount && (hasExpired || !keepsRetired) {
 			next.Authorities = slices.Delete(next.Authorities, index, index+1)
 		}
 	}

@@ -5,8 +5,11 @@ import (
 	"strings"
 	"testing"
 
+	"google.golang.org/protobuf/types/known/timestamppb"
+
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/base/testutil"
+	"polaris.example/grantd/internal/model"
 )
 
 // newRecord has the voters 1 to voterCount, and the check replica r.
@@ -56,8 +59,8 @@ func TestStateOfAnAuthorityFollowsTheMajorityOfVoters(t *testing.T) {
 			if step[0] == '+' {
 				report.AuthorityKeys = [][]byte{key}
 			}
-			ApplyReport(record, report, true, true)
-			testutil.RequireEqual(t, name+": a repeated report changes the record", ApplyReport(record, report, true, true), false)
+			ApplyReport(record, report, 0, true, true)
+			testutil.RequireEqual(t, name+": a repeated report changes the record", ApplyReport(record, report, 0, true, true), false)
 		}
 		testutil.RequireEqual(t, name, FindAuthority(record, key).GetState(), test.expected)
 	}
@@ -67,7 +70,11 @@ func TestRecordStaysBoundedUnderShortLivedKeys(t *testing.T) {
 	record := newRecord(1)
 	for index := range 2 * maxRefusedAuthorityCount {
 		key := fmt.Append(nil, index)
-		ApplyReport(record, &pb.ReportNodeKeysRequest{Node: "1", ServerKey: key, AuthorityKeys: [][]byte{[]byte("own"), key}}, true, true)
+		floor := model.Time(index)
+		ApplyReport(record, &pb.ReportNodeKeysRequest{
+			Node: "1", ServerKey: key, AuthorityKeys: [][]byte{[]byte("own"), key},
+			AuthorityExpiries: []*timestamppb.Timestamp{model.MaxTime.ToProto(), (floor + 2).ToProto()},
+		}, floor, true, true)
 	}
 	testutil.RequireEqual(t, "the authority count", len(record.Authorities), maxRefusedAuthorityCount+2)
 	testutil.RequireEqual(t, "the server key count", len(FindMachine(record, "1").ServerKeys), MaxServerKeyCount)

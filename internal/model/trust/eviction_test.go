@@ -1,12 +1,12 @@
 package trust_test
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/base/testutil"
+	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/trust"
 )
 
@@ -43,16 +43,27 @@ func TestMergedRetirementsKeepEveryKeyInFewElements(t *testing.T) {
 	testutil.RequireEqual(t, "the retirement count", len(record.Retirements), 6)
 }
 
-// The trust record drops the oldest authority beyond 256 that were removed from the CA files without a retirement.
-func TestKnownIssueTrustRecordDropsTheOldestRemovedAuthority(t *testing.T) {
+func TestRemovedAuthorityStaysRefusedUntilItsCertificatesHaveExpired(t *testing.T) {
 	record := &pb.TrustRecord{Nodes: []*pb.Node{{Name: "a1", Voter: true}}}
-	for number := range 258 {
-		trust.ApplyReport(record, &pb.ReportNodeKeysRequest{Node: "a1", AuthorityKeys: [][]byte{newNumberedFingerprint(number)}}, true, true)
-	}
-	testutil.ExpectFailure(t, "lacks the first removed authority", func() error {
-		if trust.FindAuthority(record, newNumberedFingerprint(0)) == nil {
-			return errors.New("the trust record lacks the first removed authority")
+	reportAuthority := func(number int, floor model.Time, expiries ...model.Time) {
+		report := &pb.ReportNodeKeysRequest{Node: "a1", AuthorityKeys: [][]byte{newNumberedFingerprint(number)}}
+		for _, expiresAt := range expiries {
+			report.AuthorityExpiries = append(report.AuthorityExpiries, expiresAt.ToProto())
 		}
-		return nil
-	})
+		trust.ApplyReport(record, report, floor, true, true)
+	}
+	isRemoved := func(number int) bool {
+		return trust.FindAuthority(record, newNumberedFingerprint(number)).GetState() == pb.TrustRecord_Authority_REMOVED
+	}
+	reportAuthority(0, 1)
+	reportAuthority(1, 1, 2000)
+	reportAuthority(1, 1, 1000)
+	for number := 2; number < 300; number++ {
+		reportAuthority(number, 1, 1000)
+	}
+	testutil.RequireEqual(t, "an unexpired authority is refused", isRemoved(2), true)
+	reportAuthority(300, 1500, 3000)
+	testutil.RequireEqual(t, "the authority without an expiry is refused", isRemoved(0), true)
+	testutil.RequireEqual(t, "the authority with an unexpired earlier certificate is refused", isRemoved(1), true)
+	testutil.RequireEqual(t, "the authority count", len(record.Authorities), 2+256+1)
 }

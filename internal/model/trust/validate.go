@@ -29,6 +29,9 @@ func validateFingerprints(field string, fingerprints [][]byte, maxCount int) *ap
 
 // ValidateReport checks the keys of report.
 func ValidateReport(report *pb.ReportNodeKeysRequest) *apierror.Error {
+	if count := len(report.GetAuthorityExpiries()); count != 0 && count != len(report.AuthorityKeys) {
+		return apierror.NewInvalid("authority_expiries", "has %d elements, expected 0 or %d", count, len(report.AuthorityKeys))
+	}
 	return cmp.Or(
 		validateFingerprints("server_key", [][]byte{report.GetServerKey()}, 1),
 		validateFingerprints("authority_keys", report.GetAuthorityKeys(), MaxReportedAuthorityCount),

@@ -1,6 +1,7 @@
 package authn
 
 import (
+	"bytes"
 	"crypto/x509"
 	"encoding/hex"
 	"slices"
@@ -11,7 +12,6 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	pb "polaris.example/grantd/api/grantdv1"
-	"polaris.example/grantd/internal/model/trust"
 	"polaris.example/grantd/internal/pki"
 	"polaris.example/grantd/internal/state/access"
 	"polaris.example/grantd/internal/wire"
@@ -127,12 +127,18 @@ func (t *TrustStore) ListIssuers(policy *access.Policy, record *pb.TrustRecord, 
 	return certificates
 }
 
-// ListKeys returns the key of the server's certificate, and those of the authorities that may name a subject.
+// ListKeys returns the key of the server's certificate, and the keys and expiries of the authorities that may name a subject.
 func (t *TrustStore) ListKeys() *pb.ReportNodeKeysRequest {
 	keys := &pb.ReportNodeKeysRequest{ServerKey: pki.GetKeyFingerprint(t.certificate.Load().Leaf)}
 	for _, authority := range t.authorities.Load().trusted {
-		if key := pki.GetKeyFingerprint(authority.Certificate); len(authority.Subjects) > 0 && !trust.ContainsKey(keys.AuthorityKeys, key) {
-			keys.AuthorityKeys = append(keys.AuthorityKeys, key)
+		if len(authority.Subjects) == 0 {
+			continue
+		}
+		key, expiresAt := pki.GetKeyFingerprint(authority.Certificate), authority.Certificate.NotAfter
+		if index := slices.IndexFunc(keys.AuthorityKeys, func(other []byte) bool { return bytes.Equal(other, key) }); index < 0 {
+			keys.AuthorityKeys, keys.AuthorityExpiries = append(keys.AuthorityKeys, key), append(keys.AuthorityExpiries, timestamppb.New(expiresAt))
+		} else if expiresAt.After(keys.AuthorityExpiries[index].AsTime()) {
+			keys.AuthorityExpiries[index] = timestamppb.New(expiresAt)
 		}
 	}
 	return keys

@@ -2,7 +2,6 @@ package service
 
 import (
 	"context"
-	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -23,6 +22,10 @@ type keyReporter struct {
 // reportKeys writes a report if it would change the applied record.
 func (r *keyReporter) reportKeys(ctx context.Context) *apierror.Error {
 	summary, keys := r.Replica.GetSummary(), r.Trust.ListKeys()
+	keepsRemovals, keepsRetired := summary.HasRule(migration.PromotionKeepsAuthorityRemovals), summary.HasRule(migration.RetirementsAreKept)
+	if !keepsRetired {
+		keys.AuthorityExpiries = nil
+	}
 	if !summary.HasRule(migration.TrustRecordHasGenerations) || summary.Access.IsQuarantined() ||
 		summary.Trust == r.record && proto.Equal(keys, r.keys) {
 		return nil
@@ -31,13 +34,10 @@ func (r *keyReporter) reportKeys(ctx context.Context) *apierror.Error {
 	if !canWrite {
 		return nil
 	}
-	report := &pb.ReportNodeKeysRequest{
-		Node: node, ExpectedGeneration: summary.Trust.Generation,
-		ServerKey: keys.ServerKey, AuthorityKeys: limitAuthorityKeys(summary.Trust, keys.AuthorityKeys),
-	}
-	keepsRemovals, keepsRetired := summary.HasRule(migration.PromotionKeepsAuthorityRemovals), summary.HasRule(migration.RetirementsAreKept)
+	report := &pb.ReportNodeKeysRequest{Node: node, ExpectedGeneration: summary.Trust.Generation, ServerKey: keys.ServerKey}
+	copyAuthorities(report, keys, summary.Trust)
 	if trust.FindNode(summary.Trust, node) == nil ||
-		!trust.ApplyReport(trust.BeginGeneration(summary.Trust), report, keepsRemovals, keepsRetired) {
+		!trust.ApplyReport(trust.BeginGeneration(summary.Trust), report, summary.Floor, keepsRemovals, keepsRetired) {
 		r.record, r.keys = summary.Trust, keys
 		return nil
 	}
@@ -48,10 +48,17 @@ func (r *keyReporter) reportKeys(ctx context.Context) *apierror.Error {
 	})
 }
 
-// limitAuthorityKeys prefers the authorities that record has, because it would take an omitted one for removed.
-func limitAuthorityKeys(record *pb.TrustRecord, keys [][]byte) [][]byte {
-	if len(keys) > trust.MaxReportedAuthorityCount {
-		keys = slices.DeleteFunc(slices.Clone(keys), func(key []byte) bool { return trust.FindAuthority(record, key) == nil })
+// copyAuthorities adds to report as many authorities of keys as it can have.
+// It prefers those that record has, because that would take an omitted one for removed.
+func copyAuthorities(report, keys *pb.ReportNodeKeysRequest, record *pb.TrustRecord) {
+	exceedsLimit := len(keys.AuthorityKeys) > trust.MaxReportedAuthorityCount
+	for index, key := range keys.AuthorityKeys {
+		if exceedsLimit && (trust.FindAuthority(record, key) == nil || len(report.AuthorityKeys) == trust.MaxReportedAuthorityCount) {
+			continue
+		}
+		report.AuthorityKeys = append(report.AuthorityKeys, key)
+		if len(keys.AuthorityExpiries) > 0 {
+			report.AuthorityExpiries = append(report.AuthorityExpiries, keys.AuthorityExpiries[index])
+		}
 	}
-	return keys[:min(len(keys), trust.MaxReportedAuthorityCount)]
 }

@@ -26,7 +26,7 @@ var sampleFields = map[string][]string{
 	"add_role":           {`subject: "$subject" role: "auditor" scopes: "docs/**"`},
 	"remove_role":        {`subject: "$subject" role: "auditor"`},
 	"revoke_certificate": {`serial_number: "ff"`},
-	"revoke_token":       {`token_id: "$token"`},
+	"revoke_token":       {`token_id: "$token"`, `token_id: "$token" subject: "$subject" issued_at {seconds: $now}`},
 	"retire_authority":   {`key_fingerprint: "` + strings.Repeat("ab", 32) + `"`},
 	"set_quota":          {`subject: "$subject" limit {grant_count: 5}`, `subject: "$subject" clear_limit: true`},
 	"set_owner":          {`items: "group $group" owner: "file"`},
@@ -36,7 +36,9 @@ var sampleFields = map[string][]string{
 		reference_interval {earliest {seconds: $now} latest {seconds: $now}}`},
 	"set_audit_retention":     {`retention {max_age {seconds: 86400}}`},
 	"record_authority_scopes": {`node: "a1"`},
-	"report_node_keys":        {`node: "a1" expected_generation: $generation server_key: "` + strings.Repeat("s", 32) + `"`},
+	"report_node_keys": {`node: "a1" expected_generation: $generation server_key: "` + strings.Repeat("s", 32) + `"`,
+		`node: "a1" expected_generation: $generation server_key: "` + strings.Repeat("s", 32) + `" authority_keys: "` + strings.Repeat("a", 32) +
+			`" authority_expiries {seconds: $now}`},
 	"put_node": {`node {name: "c2" site: "c" peer_address: "c2:7402" grpc_address: "c2:7400" peer_keys: "` + strings.Repeat("P", 32) +
 		`" witness_keys: "` + strings.Repeat("W", 32) + `"}`},
 	"remove_node": {`name: "c2"`},

@@ -23,6 +23,13 @@ func (o reportNodeKeysOperation) ValidateRequest() *apierror.Error {
 	return cmp.Or(validation.ValidateName("node", o.GetNode()), trust.ValidateReport(o.ReportNodeKeysRequest))
 }
 
+func (o reportNodeKeysOperation) FindFormat6Feature() string {
+	if len(o.GetAuthorityExpiries()) > 0 {
+		return "the authority_expiries of a report"
+	}
+	return ""
+}
+
 func (o reportNodeKeysOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
 	if refusal := e.Authorize(access.ReportNodeKeys, access.Cluster); refusal != nil {
 		return refusal
@@ -36,7 +43,7 @@ func (o reportNodeKeysOperation) ExecuteWrite(e *execution.Context) *apierror.Er
 			"is %d, but generation %d gave the name %q to another machine", o.ExpectedGeneration, admitted, o.Node)
 	}
 	keepsRemovals, keepsRetired := e.HasRule(migration.PromotionKeepsAuthorityRemovals), e.HasRule(migration.RetirementsAreKept)
-	if next := trust.BeginGeneration(record); trust.ApplyReport(next, o.ReportNodeKeysRequest, keepsRemovals, keepsRetired) {
+	if next := trust.BeginGeneration(record); trust.ApplyReport(next, o.ReportNodeKeysRequest, e.Summary.Floor, keepsRemovals, keepsRetired) {
 		e.Cluster.PutTrustRecord(next)
 	}
 	return nil
