@@ -118,10 +118,7 @@ func (c *frameClient) readFrame() http2.Frame {
 	streamID := frame.Header().StreamID
 	switch frame := frame.(type) {
 	case *http2.SettingsFrame:
-		// A hand-over raises the limit on concurrent calls, and changes no other setting.
-		if _, hasLimit := frame.Value(http2.SettingMaxConcurrentStreams); !hasLimit || frame.NumSettings() > 1 {
-			c.settingsCount++
-		}
+		c.settingsCount++
 		if c.settingsCount > 2 {
 			c.t.Fatalf("%v follows the server's SETTINGS and its acknowledgement", frame)
 		}

@@ -111,20 +111,18 @@ func TestHandOverDoesNotWaitForPendingCheck(t *testing.T) {
 	f.waitForUsedBytes(0, 0)
 }
 
-func TestLoopLimitsAndReleasesPendingChecks(t *testing.T) {
-	const maxCallCount = 1024
+func TestLoopReleasesPendingChecks(t *testing.T) {
+	const callCount = 3000
 	f, client, connection := startFrameFixture(t)
 	script := newFrameScript()
-	for range maxCallCount {
+	for range callCount {
 		script.addCheck("waiting/x")
 	}
-	excessStreamID := script.addCheck("allowed/x")
+	script.addCheck("allowed/x")
 	connection.sendBytes(script.takeBytes())
-	if results := connection.readResults(1); results[excessStreamID] != "REFUSED_STREAM" {
-		t.Fatalf("results = %v, expected a refusal of stream %d", results, excessStreamID)
-	}
+	connection.requireSuccesses(1)
 	halfBytes := f.server.API.Admission.GetUsedBytes() / 2
-	for index := range uint32(maxCallCount / 2) {
+	for index := range uint32(callCount / 2) {
 		testutil.RequireNoError(t, connection.framer.WriteRSTStream(1+2*index, http2.ErrCodeCancel))
 	}
 	f.waitForUsedBytes(halfBytes, halfBytes)

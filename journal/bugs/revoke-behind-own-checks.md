@@ -10,7 +10,7 @@ An independent model tester of the check path found it.
 - **On its own connection.** With 16 connections of 600 concurrent checks at a replica with 0.4 of a core, a revoke on one of the newest timed out after 8 s in 9 of 9 tries.
   A connection with a backlog now defers its checks, and gets promoted turns that only read. Those revokes took 0.4 to 1.0 s. A deferred check that is canceled or times out is not decided.
   The reading costs goodput: in one run each of `bench --workload overload --interface grpc`, 87,000 checks/s were in time instead of 156,000, at measured capacities of 115,000 and 140,000.
-- **Remains.** A client with 1,024 calls in progress holds the revoke back itself, which no server can prevent (`TestKnownIssueRevokeWaitsOnAConnectionWithoutAFreeStream`).
-  The Go SDK avoids that with [a second connection](../decisions/write-path.md#revokes-in-a-flood).
+- **Remains.** A client with 1,024 calls in progress held the revoke back itself, which was [fixed later](revoke-waits-for-a-free-stream.md).
+  The Go SDK also has [a second connection](../decisions/write-path.md#revokes-in-a-flood).
   A connection that grpc-go has taken over is still read by rank, at least once a second. That is only a delay, and has no test.
 - **Test.** `TestNewConnectionIsNotRankedBehindChecks`, `TestConnectionThatHasSentACheckCanStillRevokeBesideChecks`, `TestRevokePassesTheChecksOfItsOwnConnection`, `TestRevokeRunsBeforeTheLastCheckOfItsOwnConnection`, `TestRevokePassesTheChecksOfAConnectionThatIsPassedOver`.

@@ -213,8 +213,7 @@ func (c *Connection) runStep() {
 	defer panics.ContainPanic(c.group.logger, c.abortTurn)
 	switch {
 	case len(c.tasks) > 0:
-		run := c.tasks[0]
-		c.tasks = slices.Delete(c.tasks, 0, 1)
+		run := c.takeTask()
 		c.needsInput, c.isPaused = false, false
 		run()
 	case !c.needsInput:
@@ -230,6 +229,21 @@ func (c *Connection) runStep() {
 	default:
 		c.readInput()
 	}
+}
+
+// takeTask removes the oldest task. It moves only a short queue, which then keeps its memory.
+func (c *Connection) takeTask() func() {
+	const maxMovedTaskCount = 1024
+	run := c.tasks[0]
+	switch {
+	case len(c.tasks) <= maxMovedTaskCount:
+		c.tasks = slices.Delete(c.tasks, 0, 1)
+	case len(c.tasks) == maxMovedTaskCount+1:
+		c.tasks = slices.Clone(c.tasks[1:])
+	default:
+		c.tasks[0], c.tasks = nil, c.tasks[1:]
+	}
+	return run
 }
 
 func (c *Connection) readInput() {

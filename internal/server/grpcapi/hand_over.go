@@ -35,7 +35,6 @@ func (c *loopConnection) handOver() {
 		c.unacknowledgedBytes -= len(call.request)
 	}
 	c.acknowledgeData()
-	_ = c.framer.WriteSettings(http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: maxLibraryCallsPerConnection})
 	c.HandleEnd()
 	c.server.handOverCount.Add(1)
 	c.HandOver(func(stream *eventloop.ResumedStream) {

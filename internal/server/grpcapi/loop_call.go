@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -31,6 +32,8 @@ const (
 	maxTypicalCallBytes = 4 << 10
 	// maxPooledCallBytes keeps a small call from being charged for the buffers of an earlier one.
 	maxPooledCallBytes = 3 << 10
+	// maxUnusedCallCount limits the free slots in the map of a connection's calls, for which no caller is charged.
+	maxUnusedCallCount = 1024
 )
 
 // loopCall is one stream of a loopConnection. It keeps its whole request, so that grpc-go can repeat it after a hand-over.
@@ -75,6 +78,7 @@ func (c *loopConnection) handleHeaders(frame *http2.HeadersFrame) (isConsumed bo
 	call.connection, call.streamID = c, frame.StreamID
 	call.method, call.startedAt = c.server.loopMethods[head.path], c.GetReadyTime()
 	c.calls[call.streamID], c.lastStreamID = call, call.streamID
+	c.peakCallCount = max(c.peakCallCount, len(c.calls))
 	isServed := isPlain && call.method != nil && listBytes <= maxLoopCallBytes
 	if isServed {
 		call.caller = authn.Credentials{Connection: c.socket, Authorization: head.authorization}.FindValidCaller()
@@ -243,6 +247,10 @@ func writeHeaderBlock(framer *http2.Framer, streamID uint32, block []byte, endsS
 
 func (c *loopConnection) endCall(call *loopCall) {
 	delete(c.calls, call.streamID)
+	if c.peakCallCount > 2*len(c.calls)+maxUnusedCallCount {
+		// A map never shrinks, and maps.Clone keeps its capacity.
+		c.calls, c.peakCallCount = maps.Collect(maps.All(c.calls)), len(c.calls)
+	}
 	c.setBufferedBytes(call, 0)
 	if index := slices.Index(c.blockedCalls, call); index >= 0 {
 		c.blockedCalls = slices.Delete(c.blockedCalls, index, index+1)

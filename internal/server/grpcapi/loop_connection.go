@@ -2,7 +2,9 @@ package grpcapi
 
 import (
 	"bytes"
+	"maps"
 	"math"
+	"slices"
 	"time"
 
 	"golang.org/x/net/http2"
@@ -57,6 +59,8 @@ type loopConnection struct {
 
 	calls        map[uint32]*loopCall
 	lastStreamID uint32
+	// peakCallCount is the largest length of calls since its allocation.
+	peakCallCount int
 	// deferredIDs are the streams of checks that are read but not started, the oldest first. Some may have been canceled.
 	deferredIDs []uint32
 	// blockedCalls have a response that waits for sendWindow.
@@ -279,7 +283,7 @@ func (c *loopConnection) HandleEnd() {
 	if c.keepaliveTimer != nil {
 		c.keepaliveTimer.Stop()
 	}
-	for _, call := range c.calls {
+	for _, call := range slices.Collect(maps.Values(c.calls)) {
 		c.endCall(call)
 	}
 }

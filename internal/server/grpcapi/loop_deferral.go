@@ -6,10 +6,13 @@ import (
 	"polaris.example/grantd/internal/server/eventloop"
 )
 
+// maxDeferredCallCount limits how far the reading of a connection precedes its checks, so that endless input does not starve them.
+const maxDeferredCallCount = 1024
+
 var errDeferredTimeout = apierror.New(apierror.Overloaded, "the call's grpc-timeout passed while the check waited for a processor")
 
 // startOrDeferCall defers a check of a connection with a backlog, so that the calls and cancellations behind it are
-// read first. That input ends, because maxCallsPerConnection stops a client whose checks are not answered.
+// read first.
 func (c *loopConnection) startOrDeferCall(call *loopCall) {
 	if !c.HasBacklog() || call.caller == nil || call.method.checkCodec == nil {
 		c.startCall(call)
@@ -27,9 +30,7 @@ func (c *loopConnection) startOrDeferCall(call *loopCall) {
 	}
 }
 
-func (c *loopConnection) isDeferralFull() bool {
-	return len(c.deferredIDs) > 0 && max(len(c.deferredIDs), len(c.calls)) >= maxCallsPerConnection
-}
+func (c *loopConnection) isDeferralFull() bool { return len(c.deferredIDs) > maxDeferredCallCount }
 
 // startDeferredCall starts the oldest deferred check, unless its caller has stopped waiting.
 func (c *loopConnection) startDeferredCall() {

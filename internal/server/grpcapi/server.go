@@ -35,11 +35,9 @@ import (
 )
 
 const (
-	// maxCallsPerConnection is the HTTP/2 limit on concurrent calls on an event loop.
-	maxCallsPerConnection = 1024
-	// maxLibraryCallsPerConnection replaces it on grpc-go, which serves the writes. A client holds back the calls beyond that limit,
+	// maxCallsPerConnection is the HTTP/2 limit on concurrent calls. A client holds back the calls beyond that limit,
 	// revocations included, so the limit exceeds what admission allows one caller. See journal/decisions/write-path.md.
-	maxLibraryCallsPerConnection = 1 << 16
+	maxCallsPerConnection = 1 << 16
 	// Static windows bound what gRPC buffers before a handler has reserved it. gRPC would
 	// otherwise grow them with the bandwidth that it estimates.
 	streamWindowBytes     = admission.MaxSmallBytes
@@ -90,7 +88,7 @@ func newGRPCServer() *grpc.Server {
 		grpc.StaticConnWindowSize(connectionWindowBytes),
 		// crypto/tls already buffers a whole record; gRPC's buffer would add 32 KiB to each connection.
 		grpc.ReadBufferSize(0),
-		grpc.MaxConcurrentStreams(maxLibraryCallsPerConnection),
+		grpc.MaxConcurrentStreams(maxCallsPerConnection),
 		grpc.MaxRecvMsgSize(rpc.MaxBatchRequestBytes),
 		grpc.MaxHeaderListSize(rpc.MaxHeaderBytes),
 		grpc.ConnectionTimeout(authn.HandshakeTimeout),
