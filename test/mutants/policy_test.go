@@ -21,7 +21,7 @@ var policyMutants = []mutant{
 	{
 		name:            "a grant to everyone allows a suspended subject",
 		edits:           []edit{{"state/index/everyone.go", "if isSuspended {", "if isSuspended && false {"}},
-		hasPolicy:       true,
+		scenario:        "TestGrantToEveryoneExcludesASuspendedSubject",
 		expectedFailure: "no valid path leads to the named grant",
 	},
 	{

@@ -57,3 +57,24 @@ func TestDelayedRenewalOfAnExemptionFollowsNoDenial(t *testing.T) {
 		t.Errorf("the answers were %v, expected only ALLOWED", counts)
 	}
 }
+
+// The history checker judges the checks that race the suspension and the reinstatement.
+func TestGrantToEveryoneExcludesASuspendedSubject(t *testing.T) {
+	s := newScenario(t, Options{Seed: 1})
+	query := model.Query{Subject: "user:alice", Action: action, Resource: history.GraphPrefix + "db"}
+	s.requireTextWrite(adminSubject, `grant {group: "*" resource: %q actions: %q ttl {seconds: 600}}`, query.Resource, action)
+	for _, step := range []struct {
+		write    string
+		expected pb.Reason
+	}{{"suspend_subject", pb.Reason_REVOKED}, {"reinstate_subject", pb.Reason_ALLOWED}} {
+		for count := range 60 {
+			s.scheduleEvent(time.Duration(count)*3*time.Millisecond, func() {
+				s.clients.sendCheck(s.drawMachine(), query, modeQuorum, func(protocol.Check) {})
+			})
+		}
+		s.requireTextWrite(adminSubject, `%s {subject: %q}`, step.write, query.Subject)
+		for _, m := range s.machines {
+			s.expectReason(m, query, step.expected)
+		}
+	}
+}
