@@ -5,14 +5,15 @@ from http import HTTPStatus
 from typing import Any
 
 from grantd._errors import DeniedError, GrantdError
+from grantd._session import Session
 
 Scope = MutableMapping[str, Any]
 Message = MutableMapping[str, Any]
 Receive = Callable[[], Awaitable[Message]]
 Send = Callable[[Message], Awaitable[None]]
 App = Callable[[Scope, Receive, Send], Awaitable[None]]
-# Takes the function to call at the end of the access, and returns one that stops the checks.
-StartSession = Callable[[Callable[[GrantdError | None], None]], Callable[[], None]]
+# Takes the function to call at the end of the access, and returns the session and a function that stops its checks.
+StartSession = Callable[[Callable[[GrantdError | None], None]], tuple[Session, Callable[[], None]]]
 
 MAX_CHUNK_BYTES = 256 << 10
 POLICY_VIOLATION_CODE, TRY_AGAIN_LATER_CODE = 1008, 1013
@@ -40,6 +41,7 @@ class GuardedResponse:
         self._scope, self._receive, self._send = scope, receive, send
         self._first_message_type: str | None = None
         self._end_status: HTTPStatus | None = None
+        self._received_messages: list[Message] = []
 
     async def run_app(self, app: App, start_session: StartSession) -> None:
         """Cancels app and refuses the request when the session ends, unless the response is complete by then."""
@@ -49,7 +51,7 @@ class GuardedResponse:
             self._end_status = get_status(refusal)
             timeout.reschedule(0)
 
-        self._stop_session = start_session(end_request)
+        self._session, self._stop_session = start_session(end_request)
         try:
             async with timeout:
                 await app(self._scope, self._receive_message, self._send_message)
@@ -81,7 +83,13 @@ class GuardedResponse:
             raise ConnectionAbortedError(f"grantd has ended the request with status {self._end_status.value}")
 
     async def _receive_message(self) -> Message:
-        message = await self._receive()
+        message = self._received_messages.pop(0) if self._received_messages else await self._receive()
+        try:
+            if not message["type"].endswith(".disconnect"):
+                await self._session.wait_for_recent_allow()
+        except asyncio.CancelledError:
+            self._received_messages.insert(0, message)  # The next call returns it.
+            raise
         self._raise_if_ended()
         if message["type"] == "websocket.disconnect":
             self._stop_session()
@@ -94,6 +102,7 @@ class GuardedResponse:
                 has_more = message.get("more_body", False) or start + MAX_CHUNK_BYTES < len(body)
                 await self._send_message({**message, "body": body[start : start + MAX_CHUNK_BYTES], "more_body": has_more})
             return
+        await self._session.wait_for_recent_allow()
         self._raise_if_ended()
         self._first_message_type = self._first_message_type or message["type"]
         if is_last_message(message):

@@ -12,6 +12,8 @@ from grantd.messages import CheckRequest, CheckResponse
 TICK_SECONDS = 0.25
 # An allow is checked again at the first tick after this age, and so about every 500 ms.
 MAX_ALLOW_AGE_SECONDS = 0.35
+# Messages wait for a new check if the last allow is older, for example because the event loop was blocked.
+MAX_USABLE_ALLOW_AGE_SECONDS = 0.9
 # How long an allow holds while grantd cannot decide.
 GRACE_SECONDS = 5.0
 # How long after an expiry another grant can still be found to allow. A decision interval is up to 0.5 s wide.
@@ -29,6 +31,7 @@ class Session:
 
     def __init__(self, check: CheckRequest, on_end: Callable[[GrantdError | None], None]) -> None:
         self.check, self.on_end = check, on_end
+        self._is_stopped, self._changed = False, asyncio.Event()
 
     def accept_allow(self, decision: CheckResponse, sent_at: float) -> None:
         """sent_at is the value of time.monotonic before the check that gave decision."""
@@ -36,6 +39,18 @@ class Session:
         self.deadline = sent_at + min(GRACE_SECONDS, remaining.total_seconds() + TAKEOVER_SECONDS)
         self.sent_at, self.missed_tick_count = sent_at, 0
         self.refusal: GrantdError | None = None
+        self._changed.set()
+
+    def stop_waiting(self) -> None:
+        self._is_stopped = True
+        self._changed.set()
+
+    async def wait_for_recent_allow(self) -> None:
+        """Returns once the last allow is recent, or the session has left its poller."""
+        min_sent_at = time.monotonic() - MAX_USABLE_ALLOW_AGE_SECONDS
+        while self.sent_at < min_sent_at and not self._is_stopped:
+            self._changed.clear()
+            await self._changed.wait()
 
 
 class SessionPoller:
@@ -59,9 +74,13 @@ class SessionPoller:
             if due_sessions and (batch is None or batch.done()):
                 batch = asyncio.create_task(self._repeat_checks(due_sessions, now))
 
+    def remove_session(self, session: Session) -> None:
+        self.sessions.discard(session)
+        session.stop_waiting()
+
     def _end_session(self, session: Session) -> None:
         if session in self.sessions:
-            self.sessions.remove(session)
+            self.remove_session(session)
             session.on_end(session.refusal)
 
     async def _repeat_checks(self, sessions: list[Session], sent_at: float) -> None:

@@ -57,7 +57,7 @@ class GrantdMiddleware:
 
     def _start_session(
         self, check: CheckRequest, decision: CheckResponse, sent_at: float, on_end: Callable[[GrantdError | None], None]
-    ) -> Callable[[], None]:
+    ) -> tuple[Session, Callable[[], None]]:
         session, loop = Session(check, on_end), asyncio.get_running_loop()
         session.accept_allow(decision, sent_at)
         poller, task = self._pollers_by_loop.get(loop, (None, None))
@@ -66,7 +66,7 @@ class GrantdMiddleware:
             poller = SessionPoller(self._client, self._poll_executor)
             self._pollers_by_loop[loop] = poller, loop.create_task(poller.poll_sessions())
         poller.sessions.add(session)
-        return partial(poller.sessions.discard, session)
+        return session, partial(poller.remove_session, session)
 
     def _is_public(self, scope: Scope) -> bool:
         path, root_path = scope["path"], scope.get("root_path", "").rstrip("/")

@@ -129,6 +129,45 @@ class ClientTest(unittest.TestCase):
         self.assertEqual(len(finished_scopes), request_count)
         self.assertEqual(max(len(call.kwargs["checks"]) for call in batch_check.call_args_list), request_count)
 
+    def run_blocking_app(self, *, is_revoked: bool) -> list[Any]:
+        """Returns the messages of a request whose app sends its response without having returned to the event loop."""
+        check: CheckRequest = {**ALLOWED_CHECK, "subject": f"{self.id()}.{is_revoked}"}
+        self.client.grant(subject=check["subject"], actions=["read"], resource="a", ttl=timedelta(hours=1))
+
+        async def app(scope: Scope, _: Any, send: Any) -> None:
+            if is_revoked:
+                self.client.revoke(grant_id=scope["grantd.decision"]["grant_id"])
+            time.sleep(1)  # noqa: ASYNC251
+            await send({"type": "http.response.start", "status": 200})
+            await send({"type": "http.response.body"})
+
+        scope, send = {"type": "http", "path": "/"}, AsyncMock()
+        asyncio.run(GrantdMiddleware(app, self.client, lambda _: check)(scope, AsyncMock(), send))
+        return [call.args[0] for call in send.await_args_list]
+
+    def test_output_after_a_blocked_event_loop_waits_for_a_check(self) -> None:
+        self.assertEqual(self.run_blocking_app(is_revoked=False)[0]["status"], 200)
+        self.assertEqual(self.run_blocking_app(is_revoked=True)[0]["status"], 403)
+
+    @unittest.expectedFailure
+    def test_known_issue_revoke_does_not_end_a_file_that_the_server_sends(self) -> None:
+        with self.assertRaises(ConnectionAbortedError):
+            self.run_revoked_app("http", {"type": "http.response.pathsend", "path": "/report"}, wait_seconds=1.5)
+
+    def test_canceled_receive_loses_no_message_while_it_waits_for_a_check(self) -> None:
+        texts = list[str]()
+
+        async def app(_: Scope, receive: Any, __: Any) -> None:
+            time.sleep(1)  # noqa: ASYNC251
+            with self.assertRaises(TimeoutError):
+                async with asyncio.timeout(0):
+                    await receive()
+            texts.extend([(await receive())["text"], (await receive())["text"]])
+
+        receive = AsyncMock(side_effect=[{"type": "websocket.receive", "text": text} for text in "ab"])
+        asyncio.run(GrantdMiddleware(app, self.client, lambda _: ALLOWED_CHECK)({"type": "websocket", "path": "/"}, receive, AsyncMock()))
+        self.assertEqual(texts, ["a", "b"])
+
     def test_large_body_is_sent_in_parts(self) -> None:
         body, send = os.urandom(1 << 20), AsyncMock()
 

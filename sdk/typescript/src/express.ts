@@ -2,6 +2,7 @@ import type { ServerResponse } from "node:http";
 import type { Client } from "./client.js";
 import { DeniedError, GrantdError } from "./errors.js";
 import type { CheckRequest, CheckResponse } from "./messages.js";
+import { guardOutput } from "./output.js";
 import { Session, SessionPoller } from "./session.js";
 
 /** The part of Express's Response that the middleware uses, so that the package does not depend on Express. */
@@ -49,7 +50,9 @@ function guardResponse(
     return;
   }
   const session = new Session(check, () => abortResponse(response));
+  const releaseOutput = guardOutput(socket, session);
   const stopChecks = () => {
+    releaseOutput();
     poller.removeSession(session);
     socket.off?.("close", stopChecks);
   };

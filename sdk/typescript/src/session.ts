@@ -5,6 +5,8 @@ import type { CheckRequest, CheckResponse } from "./messages.js";
 const tickMs = 250;
 /** An allow is checked again at the first tick after this age, and so about every 500 ms. */
 const maxAllowAgeMs = 350;
+/** Output waits for a new check if the last allow is older, for example because the event loop was blocked. */
+const maxUsableAllowAgeMs = 900;
 /** How long an allow holds while grantd cannot decide. */
 const gracePeriodMs = 5_000;
 /** How long after an expiry another grant can still be found to allow. A decision interval is up to 500 ms wide. */
@@ -18,6 +20,7 @@ export class Session {
   sentAt = 0;
   deadline = 0;
   missedTickCount = 0;
+  #waiters: { minSentAt: number; resolve: () => void }[] = [];
 
   constructor(
     readonly check: CheckRequest,
@@ -30,6 +33,20 @@ export class Session {
     this.deadline = sentAt + Math.min(gracePeriodMs, remainingMs + takeoverMs);
     this.sentAt = sentAt;
     this.missedTickCount = 0;
+    this.releaseWaiters(sentAt);
+  }
+
+  /** Returns undefined if the last allow is recent. Otherwise the promise resolves after a new one, or once the session has left its poller. */
+  waitForRecentAllow(): Promise<void> | undefined {
+    const minSentAt = performance.now() - maxUsableAllowAgeMs;
+    return this.sentAt >= minSentAt ? undefined : new Promise((resolve) => this.#waiters.push({ minSentAt, resolve }));
+  }
+
+  releaseWaiters(sentAt: number): void {
+    for (const waiter of this.#waiters.filter(({ minSentAt }) => minSentAt <= sentAt)) {
+      waiter.resolve();
+    }
+    this.#waiters = this.#waiters.filter(({ minSentAt }) => minSentAt > sentAt);
   }
 }
 
@@ -48,10 +65,12 @@ export class SessionPoller {
 
   removeSession(session: Session): void {
     this.#sessions.delete(session);
+    session.releaseWaiters(Number.POSITIVE_INFINITY);
   }
 
   #endSession(session: Session): void {
-    if (this.#sessions.delete(session)) {
+    if (this.#sessions.has(session)) {
+      this.removeSession(session);
       session.onEnd();
     }
   }

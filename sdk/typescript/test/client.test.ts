@@ -54,3 +54,24 @@ test("a blocked event loop ends no request", async (context) => {
   assert.equal(await response.text(), "complete");
   client.close();
 });
+
+test("output after a blocked event loop waits for a check", async (context) => {
+  const client = new Client(process.env.GRANTD_TEST_URL ?? "", { checkTimeoutMs: 60_000 });
+  const check = { subject: "user:stale", action: "read", resource: "stale" };
+  await client.grant({ subject: check.subject, actions: [check.action], resource: check.resource, ttl: "3600s" });
+  const requireReader = createMiddleware(client, () => check);
+  const app = express().use(requireReader, async (request, response) => {
+    if (request.path === "/revoke") {
+      await client.revokeSubject({ subject: check.subject });
+    }
+    Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 1_000);
+    response.send("complete");
+  });
+  const server = app.listen(0, "127.0.0.1");
+  context.after(() => server.close().closeAllConnections());
+  await once(server, "listening");
+  const url = `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
+  assert.equal(await (await fetch(url)).text(), "complete");
+  await assert.rejects(fetch(`${url}/revoke`), TypeError);
+  client.close();
+});
