@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"cmp"
+
 	"polaris.example/grantd/internal/protocol/membership"
 	"polaris.example/grantd/internal/protocol/relay"
 	"polaris.example/grantd/internal/wire"
@@ -15,13 +17,17 @@ func (m *raftMember) selectRelay() uint64 {
 	}
 	leaderID, _ := m.getLeader()
 	site := membership.FindNode(m.node.nodes, m.node.config.Node).GetSite()
+	var fallbackID uint64
 	for _, member := range m.Membership.Members {
 		if member.RaftId != leaderID && relay.CanRelay(m.node.tick, m.node.peers, member) &&
 			membership.FindNode(m.node.nodes, member.Node).GetSite() == site {
-			return member.RaftId
+			if !relay.HasRecentStall(m.node.tick, m.node.peers, member) {
+				return member.RaftId
+			}
+			fallbackID = cmp.Or(fallbackID, member.RaftId)
 		}
 	}
-	return 0
+	return fallbackID
 }
 
 func (m *raftMember) handleRelayRequest(request *wire.RelayRequest, precedingHash uint64) {

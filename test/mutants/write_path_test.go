@@ -103,6 +103,12 @@ var pacingMutants = []mutant{
 		expectedFailure: `a revoke took`,
 	},
 	{
+		name:            "check replicas return to a relay that has stalled",
+		edits:           []edit{{"protocol/peers/peers.go", "p.ResumedAt = now", ""}},
+		scenario:        "TestCheckReplicasAvoidARelayThatStallsRepeatedly",
+		expectedFailure: `expected that a2 relays all`,
+	},
+	{
 		name:            "queued grants time out",
 		edits:           []edit{{"protocol/sequencer/saturation.go", "s.now-s.drainedAt >= shedDelay", "false"}},
 		scenario:        "TestSaturatedClusterShedsGrantsAndKeepsRevoking",

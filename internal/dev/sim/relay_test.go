@@ -46,6 +46,24 @@ func TestEachEntryCrossesToASiteOnceForAllItsCheckReplicas(t *testing.T) {
 	}
 }
 
+func TestCheckReplicasAvoidARelayThatStallsRepeatedly(t *testing.T) {
+	s := newScenario(t, Options{Seed: 1, CheckReplicaCount: 4})
+	s.starveMachines(s.getMachines("a1"), 300*time.Millisecond, 300*time.Millisecond)
+	// The first stall is not predictable.
+	s.runFor(time.Second)
+	entryCounts := map[string]int{}
+	s.network.intercept = func(path link, envelope *wire.Envelope) bool {
+		entryCounts[path.to] += countEntries(t, envelope)
+		return false
+	}
+	s.runFor(2 * time.Second)
+	for _, node := range []string{"a3", "a4", "a5"} {
+		if entryCounts[node] != 0 {
+			t.Errorf("the leader sent %d entries directly to %s, expected that a2 relays all", entryCounts[node], node)
+		}
+	}
+}
+
 func TestChecksStayLocalWhileARelayFails(t *testing.T) {
 	faults := map[string]func(s scenario, relay *machine, checkReplicas []*machine){
 		"crash": func(_ scenario, relay *machine, _ []*machine) { relay.killProcess() },

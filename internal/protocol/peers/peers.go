@@ -17,6 +17,10 @@ const reachableTimeout = 1000 / clock.MillisecondsPerTick
 // applyStallTimeout is how long a node may apply nothing although entries wait, before it counts as stalled.
 const applyStallTimeout = 5000 / clock.MillisecondsPerTick
 
+// RelayTimeout is how recently a relay must have answered a round. It leaves time to
+// resend what a dead relay lost before its check replicas lag enough to lose their leases.
+const RelayTimeout = 100 / clock.MillisecondsPerTick
+
 // Peer describes one node. A tick field is 0 if its event never happened.
 type Peer struct {
 	HeardAt             clock.Ticks
@@ -26,6 +30,8 @@ type Peer struct {
 	ClockValidAt clock.Ticks
 	// RepliedAt is when the node last answered a lease round, which takes both directions of the link.
 	RepliedAt clock.Ticks
+	// ResumedAt is the last reply that followed the previous one by more than RelayTimeout, or 0.
+	ResumedAt clock.Ticks
 	RoundTrip time.Duration
 	// ProbeRoundTrip is the shortest time in which the node has answered a recovery probe, or 0.
 	// A replica without a Raft ID has no RoundTrip.
@@ -137,6 +143,9 @@ func (p *Peer) ObserveRequest(now clock.Ticks, request *wire.LeaseRequest) {
 
 // ObserveRoundTrip tracks the path's delay without its queueing: the estimate falls at once and rises slowly.
 func (p *Peer) ObserveRoundTrip(now clock.Ticks, sample time.Duration) {
+	if p.RepliedAt != 0 && !IsRecent(p.RepliedAt, now, RelayTimeout) {
+		p.ResumedAt = now
+	}
 	p.RepliedAt = now
 	p.path.addSample(now, sample)
 	if p.RoundTrip == 0 || sample < p.RoundTrip {

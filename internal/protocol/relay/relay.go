@@ -21,13 +21,17 @@ import (
 // all of them together report at most 3,000 times per second.
 const progressIntervalPerNode = time.Second / 3000
 
-// relayTimeout is how recently a relay must have answered a round. It leaves time to
-// resend what a dead relay lost before its check replicas lag enough to lose their leases.
-const relayTimeout = 100 / clock.MillisecondsPerTick
+// stallPenalty is how long after a stall a voter is selected only if no other can relay.
+const stallPenalty = 10_000 / clock.MillisecondsPerTick
 
 // CanRelay reports whether member, which may be nil, is another voter that has recently answered a round.
 func CanRelay(now clock.Ticks, table peers.Table, member *wire.Member) bool {
-	return membership.IsGrantor(member) && peers.IsRecent(table.GetPeer(member.Node).RepliedAt, now, relayTimeout)
+	return membership.IsGrantor(member) && peers.IsRecent(table.GetPeer(member.Node).RepliedAt, now, peers.RelayTimeout)
+}
+
+// HasRecentStall reports whether member has recently been silent for too long to relay. An overloaded voter repeats that.
+func HasRecentStall(now clock.Ticks, table peers.Table, member *wire.Member) bool {
+	return peers.IsRecent(table.GetPeer(member.Node).ResumedAt, now, stallPenalty)
 }
 
 // Append is one append and the check replicas that one relay forwards it to.

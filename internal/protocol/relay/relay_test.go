@@ -42,6 +42,6 @@ func TestOnlyTheNewestAcknowledgementIsDeferred(t *testing.T) {
 
 func TestSilentVoterIsNoRelay(t *testing.T) {
 	table, voter := peers.Table{"a1": {RepliedAt: 10}}, &wire.Member{Node: "a1", Role: wire.Member_VOTER}
-	testutil.RequireEqual(t, "within the timeout", CanRelay(10+relayTimeout, table, voter), true)
-	testutil.RequireEqual(t, "after the timeout", CanRelay(11+relayTimeout, table, voter), false)
+	testutil.RequireEqual(t, "within the timeout", CanRelay(10+peers.RelayTimeout, table, voter), true)
+	testutil.RequireEqual(t, "after the timeout", CanRelay(11+peers.RelayTimeout, table, voter), false)
 }
