@@ -34,6 +34,7 @@ type Client struct {
 	dialOptions []grpc.DialOption
 	router      router
 	sessions    *sessionMonitor
+	retirements *retirementSet
 	// expiredServerDialOptions ignore the expiry of a server's certificate.
 	expiredServerDialOptions []grpc.DialOption
 	// replicaLosses has an element after a replica has become unreachable.
@@ -65,7 +66,7 @@ func New(config Config) (*Client, error) {
 	servers, retirements := &verifiedServers{}, &retirementSet{}
 	retirements.setList(nil, config.Retirements)
 	config.TLSConfig = servers.trackHandshakes(retirements.refuseRetiredServers(config.TLSConfig))
-	c := &Client{expiredServerDialOptions: newDialOptions(config), replicaLosses: make(chan struct{}, 1)}
+	c := &Client{retirements: retirements, expiredServerDialOptions: newDialOptions(config), replicaLosses: make(chan struct{}, 1)}
 	config.TLSConfig = refuseExpiredServers(config.TLSConfig)
 	c.config, c.dialOptions = config, newDialOptions(config)
 	c.lifetime, c.cancel = context.WithCancel(context.Background())

@@ -131,8 +131,10 @@ type fakeReplica struct {
 	// access is nil unless the checks follow its grants.
 	access *fakeAccess
 
-	trustRecord  atomic.Pointer[pb.TrustRecord]
-	auditSegment atomic.Pointer[pb.ReadAuditSegmentResponse]
+	trustRecord atomic.Pointer[pb.TrustRecord]
+	// streamedRecord has the retirements in the answers to heartbeats.
+	streamedRecord atomic.Pointer[pb.TrustRecord]
+	auditSegment   atomic.Pointer[pb.ReadAuditSegmentResponse]
 	// refusesContexts makes checks fail as at a replica or an agent of version 0.4.0.
 	refusesContexts bool
 	// isWatchIdle makes a watch send only its first response.
@@ -300,7 +302,10 @@ func (r *fakeReplica) serveStream(ctx context.Context, stream fakeStream, author
 				send(now, &pb.CheckStreamResult{Error: refusal.ToProto()})
 			} else {
 				sendMutex.Lock()
-				_ = stream.Send(&pb.CheckStreamResponse{DiscoveryDigest: r.computeDiscoveryDigest(), ExtraDelayMillis: r.cluster.extraDelayMillis})
+				_ = stream.Send(&pb.CheckStreamResponse{
+					DiscoveryDigest: r.computeDiscoveryDigest(), ExtraDelayMillis: r.cluster.extraDelayMillis,
+					Retirements: r.streamedRecord.Load().GetRetirements(),
+				})
 				sendMutex.Unlock()
 			}
 			continue

@@ -51,8 +51,8 @@ func (c *Client) DialFeed(ctx context.Context, failedAddress string) (connection
 	ctx, cancel := context.WithCancelCause(ctx)
 	unregister := context.AfterFunc(*c.certificateLifetime.Load(), func() { cancel(nil) })
 	context.AfterFunc(ctx, func() { unregister() })
-	connection, err = c.dialDirect(ctx, parent.address, directstream.FeedProtocol)
-	if connection == nil {
+	dialed, err := c.dialDirect(ctx, parent.address, directstream.FeedProtocol)
+	if dialed == nil {
 		if cancel(nil); err == nil {
 			err = newError(ReasonUnreachable, "%s has no change feed: it runs an earlier release, or a proxy terminates TLS", parent.address)
 		}
@@ -63,7 +63,7 @@ func (c *Client) DialFeed(ctx context.Context, failedAddress string) (connection
 			cancel(directstream.ErrFeedMoved)
 		}
 	}()
-	return feedConnection{connection, ctx}, parent.address, nil
+	return feedConnection{dialed.Conn, ctx}, parent.address, nil
 }
 
 // selectFeedReplica returns nil if the own site has no replica. A replica that is still connecting counts as working.

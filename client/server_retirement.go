@@ -11,7 +11,6 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/connectivity"
-	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/peer"
 
 	pb "polaris.example/grantd/api/grantdv1"
@@ -19,6 +18,9 @@ import (
 	"polaris.example/grantd/internal/base/wait"
 	"polaris.example/grantd/internal/model/trust"
 )
+
+// streamSenderPrefix separates the list of a server's check stream, which can lack old retirements, from that of its status.
+const streamSenderPrefix = "stream "
 
 // retirementSet holds the retirements of server keys that a client has received. It is safe for concurrent use.
 //
@@ -67,7 +69,8 @@ func isRetiredBy(leaf *x509.Certificate, keyFingerprint []byte, retirement *pb.S
 		signature.Verify(publicKey, trust.FormatRetirementStatement(retirement), retirement.GetSignature())
 }
 
-// retirementPoller asks the replicas in turn for their retirements.
+// retirementPoller asks the replicas in turn for their retirements. Check streams deliver them sooner,
+// but not from a replica that is unconnected or runs version 0.5.0.
 type retirementPoller struct {
 	client *Client
 	set    *retirementSet
@@ -118,7 +121,6 @@ func (r *replica) fetchStatus(retirements *retirementSet) (_ *pb.GetStatusRespon
 	); err != nil {
 		return nil, err
 	}
-	leaf := sender.AuthInfo.(credentials.TLSInfo).State.PeerCertificates[0]
-	retirements.setList(leaf.RawSubjectPublicKeyInfo, status.GetTrustRecord().GetRetirements())
+	retirements.setList(getServerKey(sender.AuthInfo), status.GetTrustRecord().GetRetirements())
 	return &status, nil
 }

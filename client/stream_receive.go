@@ -22,6 +22,9 @@ func (s *checkStream) receiveAll() error {
 		if err := s.transport.receiveResponse(&response); err != nil {
 			return err
 		}
+		if retirements := response.header.Retirements; len(retirements) > 0 {
+			s.replica.client.retirements.setList(append([]byte(streamSenderPrefix), s.transport.getServerKey()...), retirements)
+		}
 		if response.isHeartbeatAnswer() {
 			s.receiveHeartbeat(&response)
 			continue

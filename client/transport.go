@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/peer"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/base/dialer"
@@ -24,6 +25,8 @@ type streamTransport interface {
 	// sendMessage does not retain message. receiveResponse reports a failure.
 	sendMessage(message []byte)
 	receiveResponse(response *streamResponse) error
+	// getServerKey returns the public key of the server that has sent a response, or nil without TLS.
+	getServerKey() []byte
 }
 
 // openTransport opens a direct stream, or calls CheckStream where only gRPC reaches the replica.
@@ -98,18 +101,36 @@ func (t grpcTransport) receiveResponse(response *streamResponse) error {
 	return t.call.RecvMsg(response)
 }
 
+func (t grpcTransport) getServerKey() []byte {
+	server, _ := peer.FromContext(t.call.Context())
+	return getServerKey(server.AuthInfo)
+}
+
+func getServerKey(authentication credentials.AuthInfo) []byte {
+	if info, isTLS := authentication.(credentials.TLSInfo); isTLS {
+		return info.State.PeerCertificates[0].RawSubjectPublicKeyInfo
+	}
+	return nil
+}
+
+// directConnection is the connection of a direct stream or a feed.
+type directConnection struct {
+	net.Conn
+	serverKey []byte
+}
+
 // openDirectTransport returns nil if the endpoint selects HTTP/2, as a proxy that terminates TLS does.
 func (r *replica) openDirectTransport(ctx context.Context) (streamTransport, error) {
 	connection, err := r.client.dialDirect(ctx, r.address, directstream.Protocol)
 	if connection == nil {
 		return nil, err
 	}
-	return directTransport{directstream.New(connection)}, nil
+	return directTransport{directstream.New(connection.Conn), connection.serverKey}, nil
 }
 
 // dialDirect opens a connection that lasts until ctx ends, and sends the authorization. It returns nil
 // unless the endpoint selects protocol.
-func (c *Client) dialDirect(ctx context.Context, address, protocol string) (net.Conn, error) {
+func (c *Client) dialDirect(ctx context.Context, address, protocol string) (*directConnection, error) {
 	handshakeContext, cancel := context.WithTimeout(ctx, connectionTimeout)
 	defer cancel()
 	authorization, err := tokenCredentials(c.config.GetToken).getAuthorization(handshakeContext)
@@ -134,7 +155,7 @@ func (c *Client) dialDirect(ctx context.Context, address, protocol string) (net.
 	}
 	// The first read reports a failure.
 	_ = directstream.New(connection).SendMessage([]byte(authorization))
-	return connection, nil
+	return &directConnection{connection, getServerKey(info)}, nil
 }
 
 func (c *Client) dialSocket(ctx context.Context, address string) (net.Conn, error) {
@@ -145,7 +166,12 @@ func (c *Client) dialSocket(ctx context.Context, address string) (net.Conn, erro
 	return rawsocket.WrapConnection(socket), err
 }
 
-type directTransport struct{ stream *directstream.Stream }
+type directTransport struct {
+	stream    *directstream.Stream
+	serverKey []byte
+}
+
+func (t directTransport) getServerKey() []byte { return t.serverKey }
 
 func (t directTransport) sendMessage(message []byte) { _ = t.stream.SendMessage(message) }
 

@@ -63,6 +63,20 @@ func TestReplacedMachineDecidesNoCheck(t *testing.T) {
 	})
 }
 
+// The remaining replica is a spare standby, which gets the fewest heartbeats.
+func TestStandbyStreamRetiresAReplacedMachine(t *testing.T) {
+	runForEachTransport(t, useFakeTime(func(t *testing.T, cluster *fakeCluster) {
+		_, replacedKey := cluster.addReplicaWithOwnKey("a1")
+		remaining, _ := cluster.addReplicaWithOwnKey("b1")
+		sdk := cluster.newReadyClient()
+		time.Sleep(time.Second)
+		testutil.RequireEqual(t, "answering replica", getAnsweringReplica(t, sdk), "a1")
+		remaining.streamedRecord.Store(&pb.TrustRecord{Retirements: signRetirement(t, cluster.authority, replacedKey)})
+		time.Sleep(12 * time.Second)
+		testutil.RequireEqual(t, "answering replica", getAnsweringReplica(t, sdk), "b1")
+	}))
+}
+
 func TestOnlyTheIssuerOfAServerCertificateRetiresIt(t *testing.T) {
 	cluster := newFakeCluster(t)
 	_, key := cluster.addReplicaWithOwnKey("a1")

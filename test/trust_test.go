@@ -199,20 +199,28 @@ func TestClientsRefuseTheServerKeyOfAMachineThatWasReplacedWithoutAQuorum(t *tes
 	d.startMachine("former a1", oldDirectory)
 	oldAddress := description.Nodes[0].GRPCAddress
 	d.waitForCommand(2, "is retired", "node", "list", "--endpoint", oldAddress)
-	sdk, err := client.New(client.Config{
-		Endpoints: []client.Endpoint{{Address: oldAddress, Site: "near"}, {Address: description.Nodes[2].GRPCAddress}}, Site: "near",
-		CAFile: description.CAFile, CertFile: description.Admin.CertFile, KeyFile: description.Admin.KeyFile,
-	})
-	harness.RequireNoError(t, err)
-	defer sdk.Close()
-	harness.RequireNoError(t, sdk.WaitUntilReady(t.Context()))
+	// The clients without discovery get the retirement on a direct stream and on a gRPC stream.
+	var clients []*client.Client
+	for index := range 3 {
+		sdk, err := client.New(client.Config{
+			Endpoints: []client.Endpoint{{Address: oldAddress, Site: "near"}, {Address: description.Nodes[2].GRPCAddress}}, Site: "near",
+			CAFile: description.CAFile, CertFile: description.Admin.CertFile, KeyFile: description.Admin.KeyFile,
+			DisableDiscovery: index > 0, UnaryChecks: index > 1,
+		})
+		harness.RequireNoError(t, err)
+		defer sdk.Close()
+		harness.RequireNoError(t, sdk.WaitUntilReady(t.Context()))
+		clients = append(clients, sdk)
+	}
 	d.waitUntilAllowed("b1")
 	for _, name := range devcluster.Voters {
 		d.machines[name].replica.Stop(t, syscall.SIGKILL)
 	}
 	harness.WaitUntil(t, func() error {
-		if status, err := sdk.GetStatus(t.Context()); err == nil {
-			return fmt.Errorf("the SDK accepts the former machine of %s", status.GetNode())
+		for index, sdk := range clients {
+			if status, err := sdk.GetStatus(t.Context()); err == nil {
+				return fmt.Errorf("client %d accepts the former machine of %s", index, status.GetNode())
+			}
 		}
 		return nil
 	})

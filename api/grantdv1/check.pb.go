@@ -551,6 +551,9 @@ type CheckStreamResponse struct {
 	// Set in the answer to a heartbeat by a replica with host_clock: may-freeze. It answers a check under
 	// its lease only if the stream had a message in the 500 ms before, and otherwise takes a quorum round.
 	NeedsCallerClock bool `protobuf:"varint,7,opt,name=needs_caller_clock,json=needsCallerClock,proto3" json:"needs_caller_clock,omitempty"`
+	// The latest 32 KiB of the trust record's retirements, in a stream's first response
+	// and in the first after each change of discovery_digest.
+	Retirements []*ServerKeyRetirement `protobuf:"bytes,8,rep,name=retirements,proto3" json:"retirements,omitempty"`
 	// Set in a ready replica's answer to a heartbeat: a hash of the sites and gRPC addresses of the nodes in its status,
 	// and of the retirements of server keys. A client need not fetch the status again while this stays the same.
 	DiscoveryDigest []byte `protobuf:"bytes,14,opt,name=discovery_digest,json=discoveryDigest,proto3" json:"discovery_digest,omitempty"`
@@ -638,6 +641,13 @@ func (x *CheckStreamResponse) GetNeedsCallerClock() bool {
 		return x.NeedsCallerClock
 	}
 	return false
+}
+
+func (x *CheckStreamResponse) GetRetirements() []*ServerKeyRetirement {
+	if x != nil {
+		return x.Retirements
+	}
+	return nil
 }
 
 func (x *CheckStreamResponse) GetDiscoveryDigest() []byte {
@@ -1106,7 +1116,7 @@ var File_grantd_v1_check_proto protoreflect.FileDescriptor
 
 const file_grantd_v1_check_proto_rawDesc = "" +
 	"\n" +
-	"\x15grantd/v1/check.proto\x12\tgrantd.v1\x1a\x1cgoogle/protobuf/struct.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x16grantd/v1/lookup.proto\x1a\x15grantd/v1/model.proto\x1a\x16grantd/v1/policy.proto\"\xc9\x01\n" +
+	"\x15grantd/v1/check.proto\x12\tgrantd.v1\x1a\x1cgoogle/protobuf/struct.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17grantd/v1/cluster.proto\x1a\x16grantd/v1/lookup.proto\x1a\x15grantd/v1/model.proto\x1a\x16grantd/v1/policy.proto\"\xc9\x01\n" +
 	"\fCheckRequest\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x16\n" +
 	"\x06action\x18\x02 \x01(\tR\x06action\x12\x1a\n" +
@@ -1129,7 +1139,7 @@ const file_grantd_v1_check_proto_rawDesc = "" +
 	"\x12CheckStreamRequest\x12\x19\n" +
 	"\bfirst_id\x18\x01 \x01(\x04R\afirstId\x12/\n" +
 	"\x06checks\x18\x02 \x03(\v2\x17.grantd.v1.CheckRequestR\x06checks\x12!\n" +
-	"\fcaller_nanos\x18\x03 \x01(\x03R\vcallerNanos\"\x89\x03\n" +
+	"\fcaller_nanos\x18\x03 \x01(\x03R\vcallerNanos\"\xcb\x03\n" +
 	"\x13CheckStreamResponse\x126\n" +
 	"\aresults\x18\x01 \x03(\v2\x1c.grantd.v1.CheckStreamResultR\aresults\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12.\n" +
@@ -1137,7 +1147,8 @@ const file_grantd_v1_check_proto_rawDesc = "" +
 	"\x11latest_unix_nanos\x18\x04 \x01(\x10R\x0flatestUnixNanos\x12\x1c\n" +
 	"\tsaturated\x18\x05 \x01(\bR\tsaturated\x12#\n" +
 	"\rexpensive_ids\x18\x06 \x03(\x04R\fexpensiveIds\x12,\n" +
-	"\x12needs_caller_clock\x18\a \x01(\bR\x10needsCallerClock\x12)\n" +
+	"\x12needs_caller_clock\x18\a \x01(\bR\x10needsCallerClock\x12@\n" +
+	"\vretirements\x18\b \x03(\v2\x1e.grantd.v1.ServerKeyRetirementR\vretirements\x12)\n" +
 	"\x10discovery_digest\x18\x0e \x01(\fR\x0fdiscoveryDigest\x12,\n" +
 	"\x12extra_delay_millis\x18\x0f \x01(\rR\x10extraDelayMillis\"\xc4\x01\n" +
 	"\x11CheckStreamResult\x12\x0e\n" +
@@ -1237,10 +1248,11 @@ var file_grantd_v1_check_proto_goTypes = []any{
 	(*structpb.Struct)(nil),       // 14: google.protobuf.Struct
 	(*timestamppb.Timestamp)(nil), // 15: google.protobuf.Timestamp
 	(*Interval)(nil),              // 16: grantd.v1.Interval
-	(*Error)(nil),                 // 17: grantd.v1.Error
-	(*DenyRule)(nil),              // 18: grantd.v1.DenyRule
-	(*Grant)(nil),                 // 19: grantd.v1.Grant
-	(*PathLink)(nil),              // 20: grantd.v1.PathLink
+	(*ServerKeyRetirement)(nil),   // 17: grantd.v1.ServerKeyRetirement
+	(*Error)(nil),                 // 18: grantd.v1.Error
+	(*DenyRule)(nil),              // 19: grantd.v1.DenyRule
+	(*Grant)(nil),                 // 20: grantd.v1.Grant
+	(*PathLink)(nil),              // 21: grantd.v1.PathLink
 }
 var file_grantd_v1_check_proto_depIdxs = []int32{
 	0,  // 0: grantd.v1.CheckRequest.consistency:type_name -> grantd.v1.Consistency
@@ -1252,26 +1264,27 @@ var file_grantd_v1_check_proto_depIdxs = []int32{
 	4,  // 6: grantd.v1.BatchCheckResponse.results:type_name -> grantd.v1.CheckResponse
 	3,  // 7: grantd.v1.CheckStreamRequest.checks:type_name -> grantd.v1.CheckRequest
 	9,  // 8: grantd.v1.CheckStreamResponse.results:type_name -> grantd.v1.CheckStreamResult
-	1,  // 9: grantd.v1.CheckStreamResult.reason:type_name -> grantd.v1.Reason
-	17, // 10: grantd.v1.CheckStreamResult.error:type_name -> grantd.v1.Error
-	4,  // 11: grantd.v1.ExplainResponse.decision:type_name -> grantd.v1.CheckResponse
-	12, // 12: grantd.v1.ExplainResponse.candidates:type_name -> grantd.v1.ExplainedGrant
-	15, // 13: grantd.v1.ExplainResponse.continues_until:type_name -> google.protobuf.Timestamp
-	11, // 14: grantd.v1.ExplainResponse.deny_rules:type_name -> grantd.v1.ExplainedDenyRule
-	15, // 15: grantd.v1.ExplainResponse.session_expires_at:type_name -> google.protobuf.Timestamp
-	18, // 16: grantd.v1.ExplainedDenyRule.rule:type_name -> grantd.v1.DenyRule
-	19, // 17: grantd.v1.ExplainedGrant.chain:type_name -> grantd.v1.Grant
-	1,  // 18: grantd.v1.ExplainedGrant.reason:type_name -> grantd.v1.Reason
-	20, // 19: grantd.v1.ExplainedGrant.path:type_name -> grantd.v1.PathLink
-	15, // 20: grantd.v1.ExplainedGrant.expires_at:type_name -> google.protobuf.Timestamp
-	13, // 21: grantd.v1.ExplainedGrant.ending:type_name -> grantd.v1.Ending
-	2,  // 22: grantd.v1.Ending.cause:type_name -> grantd.v1.Ending.Cause
-	15, // 23: grantd.v1.Ending.ended_at:type_name -> google.protobuf.Timestamp
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	17, // 9: grantd.v1.CheckStreamResponse.retirements:type_name -> grantd.v1.ServerKeyRetirement
+	1,  // 10: grantd.v1.CheckStreamResult.reason:type_name -> grantd.v1.Reason
+	18, // 11: grantd.v1.CheckStreamResult.error:type_name -> grantd.v1.Error
+	4,  // 12: grantd.v1.ExplainResponse.decision:type_name -> grantd.v1.CheckResponse
+	12, // 13: grantd.v1.ExplainResponse.candidates:type_name -> grantd.v1.ExplainedGrant
+	15, // 14: grantd.v1.ExplainResponse.continues_until:type_name -> google.protobuf.Timestamp
+	11, // 15: grantd.v1.ExplainResponse.deny_rules:type_name -> grantd.v1.ExplainedDenyRule
+	15, // 16: grantd.v1.ExplainResponse.session_expires_at:type_name -> google.protobuf.Timestamp
+	19, // 17: grantd.v1.ExplainedDenyRule.rule:type_name -> grantd.v1.DenyRule
+	20, // 18: grantd.v1.ExplainedGrant.chain:type_name -> grantd.v1.Grant
+	1,  // 19: grantd.v1.ExplainedGrant.reason:type_name -> grantd.v1.Reason
+	21, // 20: grantd.v1.ExplainedGrant.path:type_name -> grantd.v1.PathLink
+	15, // 21: grantd.v1.ExplainedGrant.expires_at:type_name -> google.protobuf.Timestamp
+	13, // 22: grantd.v1.ExplainedGrant.ending:type_name -> grantd.v1.Ending
+	2,  // 23: grantd.v1.Ending.cause:type_name -> grantd.v1.Ending.Cause
+	15, // 24: grantd.v1.Ending.ended_at:type_name -> google.protobuf.Timestamp
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_grantd_v1_check_proto_init() }
@@ -1279,6 +1292,7 @@ func file_grantd_v1_check_proto_init() {
 	if File_grantd_v1_check_proto != nil {
 		return
 	}
+	file_grantd_v1_cluster_proto_init()
 	file_grantd_v1_lookup_proto_init()
 	file_grantd_v1_model_proto_init()
 	file_grantd_v1_policy_proto_init()

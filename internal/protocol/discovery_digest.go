@@ -12,11 +12,14 @@ type discoveryDigestCache struct {
 	record *pb.TrustRecord
 	nodes  []*pb.Node
 	digest trust.DiscoveryDigest
+	// encodedRetirements are those of record.
+	encodedRetirements string
 }
 
 func (c *discoveryDigestCache) getDigest(record *pb.TrustRecord, nodes []*pb.Node) trust.DiscoveryDigest {
 	if record != c.record || !slices.Equal(nodes, c.nodes) {
-		*c = discoveryDigestCache{record, nodes, trust.ComputeDiscoveryDigest(nodes, record.GetRetirements())}
+		retirements := record.GetRetirements()
+		*c = discoveryDigestCache{record, nodes, trust.ComputeDiscoveryDigest(nodes, retirements), trust.EncodeLatestRetirements(retirements)}
 	}
 	return c.digest
 }

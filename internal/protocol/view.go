@@ -77,6 +77,7 @@ func (n *Node) publishView() {
 		view.MayFreeze, view.HasIndependentCallers = n.clocks.mayFreeze(), n.config.canUseCallerClocks()
 		view.Delay = m.predictDelay(&view)
 	}
+	view.EncodedRetirements = n.discoveryDigest.encodedRetirements
 	n.views.PublishView(&view)
 }
 

@@ -80,6 +80,12 @@ func TestAgentWithoutUpgradeGetsADenialOrARefusalUnderADenyRule(t *testing.T) {
 				apierror.From(err) != nil && apierror.From(err).Reason == apierror.FailedPrecondition,
 				true,
 			)
+			if previous.format != migration.Format4 {
+				lookup.Context = check.Context
+				page := &pb.ListResourcesResponse{}
+				testutil.RequireNoError(t, caller.CallMethod(harness.NewContext(t), "ListResources", lookup, page))
+				testutil.RequireEqual(t, "the exclusions of a lookup with a context", len(page.Resources[0].Exclusions), 1)
+			}
 			output := harness.RequireCommand(t, "list-resources", check.Subject, check.Action, "--directory", cluster.Directory)
 			testutil.RequireEqual(t, "the present command lists the exclusion", strings.Contains(output, "except"), true)
 		})

@@ -35,6 +35,8 @@ type View struct {
 	CheckIndex    index.Reader
 	AccessHistory *AccessHistory
 	Estimate      *clock.Estimate
+	// EncodedRetirements is a result of trust.EncodeLatestRetirements. It changes only with DiscoveryDigest.
+	EncodedRetirements string
 	ProofState
 }
 

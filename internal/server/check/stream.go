@@ -1,6 +1,7 @@
 package check
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -39,7 +40,10 @@ type Stream struct {
 	pendingCount int
 	hasStarted   bool
 	// mayBeVersion4 is true if the first message was that of the Go SDK of version 0.4.0, which version 0.5.0 sends too.
+	// A check with a context resets it.
 	mayBeVersion4 bool
+	// retirementsDigest is the discovery digest at which the stream last sent the retirements of server keys.
+	retirementsDigest trust.DiscoveryDigest
 
 	// The remaining fields describe the message in progress. caller is nil without one.
 	caller         *wire.Caller
@@ -77,6 +81,13 @@ func (b *sliceBuffers) releaseBuffers() {
 	clear(b.batch.Checks)
 	b.batch, b.ids = protocol.CheckBatch{Checks: b.batch.Checks[:0]}, b.ids[:0]
 	slicePool.Put(b)
+}
+
+// RetirementSource is implemented by a Backend that knows the retirements of server keys.
+type RetirementSource interface {
+	// AppendRetirements sets the field retirements of the encoded CheckStreamResponse in response. They are
+	// at least as recent as the discovery digest of every earlier Stamp. It does not block.
+	AppendRetirements(response []byte) []byte
 }
 
 // NewStream returns a Stream that has no message in progress.
@@ -205,7 +216,7 @@ func (s *Stream) answerChecks(decided *sliceBuffers) {
 
 // sendResults sends checks in at least one message.
 func (s *Stream) sendResults(ids []uint64, checks []protocol.Check) {
-	if s.mayBeVersion4 {
+	if s.mayBeVersion4 = s.mayBeVersion4 && !slices.ContainsFunc(checks, hasContext); s.mayBeVersion4 {
 		replacePolicyReasons(checks)
 	}
 	response := responsePool.Get().(*[]byte)
@@ -222,6 +233,12 @@ func (s *Stream) sendResults(ids []uint64, checks []protocol.Check) {
 		if count == 0 && s.stamp.DiscoveryDigest != (trust.DiscoveryDigest{}) {
 			*response = codec.AppendDiscoveryDigest(*response, s.stamp.DiscoveryDigest[:])
 		}
+		if s.stamp.DiscoveryDigest != s.retirementsDigest {
+			s.retirementsDigest = s.stamp.DiscoveryDigest
+			if source, isSource := s.pipeline.Backend.(RetirementSource); isSource {
+				*response = source.AppendRetirements(*response)
+			}
+		}
 		if s.utilization.isSaturated() {
 			*response = codec.MarkSaturated(*response)
 		}
@@ -230,10 +247,13 @@ func (s *Stream) sendResults(ids []uint64, checks []protocol.Check) {
 	}
 }
 
-// replacePolicyReasons gives NO_GRANT to the denials whose reason crashes an agent of version 0.4.0. That version sends no context.
+// hasContext is false for every check of version 0.4.0.
+func hasContext(check protocol.Check) bool { return check.Query.Context != (model.Context{}) }
+
+// replacePolicyReasons gives NO_GRANT to the denials whose reason crashes an agent of version 0.4.0.
 func replacePolicyReasons(checks []protocol.Check) {
 	for index := range checks {
-		if check := &checks[index]; check.Decision.Reason >= pb.Reason_DENIED_BY_RULE && check.Query.Context == (model.Context{}) {
+		if check := &checks[index]; check.Decision.Reason >= pb.Reason_DENIED_BY_RULE {
 			check.Decision = model.Decision{Reason: pb.Reason_NO_GRANT}
 		}
 	}

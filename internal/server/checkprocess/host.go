@@ -10,6 +10,7 @@ import (
 	"polaris.example/grantd/internal/base/sharedmemory"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/model/trust"
 	"polaris.example/grantd/internal/protocol/check"
 	"polaris.example/grantd/internal/protocol/check/freshness"
 	"polaris.example/grantd/internal/replica/witness"
@@ -29,6 +30,8 @@ type Host struct {
 	// state and failure are those in page. They belong to ShareView.
 	state   replicaState
 	failure *apierror.Error
+	// retirementsDigest is the discovery digest of the retirements in page. It belongs to ShareView.
+	retirementsDigest trust.DiscoveryDigest
 	// signals leads to the latest child. It is set before that child starts.
 	signals atomic.Pointer[net.UnixConn]
 	// started is the latest child that has reported its start.
@@ -92,6 +95,7 @@ func (h *Host) ShareView(view *check.View, clocks witness.ClockMapping) {
 		h.failure = failure
 		h.page.failure.Store(encodeError(failure))
 	}
+	h.shareRetirements(view)
 	state := replicaState{view: shared, clocks: clocks, indexNumber: h.updateIndex(view)}
 	if state != h.state {
 		mayEndWaits := shared.GetWaitState() != h.state.view.GetWaitState()

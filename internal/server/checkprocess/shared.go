@@ -68,7 +68,8 @@ const serviceName = "Service"
 type page struct {
 	state sharedmemory.Value[replicaState]
 	// failure is stored before a state whose view is not usable.
-	failure sharedmemory.Value[encodedError]
+	failure     sharedmemory.Value[encodedError]
+	retirements sharedmemory.Value[encodedRetirements]
 
 	// The child writes the remaining fields.
 	checkCounts   freshness.Counts

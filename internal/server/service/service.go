@@ -83,7 +83,7 @@ func (s *service) Explain(ctx context.Context, request *pb.CheckRequest) (*pb.Ex
 
 func (s *service) ListSubjects(ctx context.Context, request *pb.ListSubjectsRequest) (*pb.ListSubjectsResponse, error) {
 	response, err := runTimedQuery(ctx, s, s.Replica.Read, (*queries.Reader).ListSubjects, request)
-	if hasExclusions(response.GetSubjects()) && !readsExclusions(ctx) {
+	if hasExclusions(response.GetSubjects()) && !readsExclusions(ctx, request) {
 		return nil, errUnreadExclusions
 	}
 	return response, err
@@ -91,7 +91,7 @@ func (s *service) ListSubjects(ctx context.Context, request *pb.ListSubjectsRequ
 
 func (s *service) ListResources(ctx context.Context, request *pb.ListResourcesRequest) (*pb.ListResourcesResponse, error) {
 	response, err := runTimedQuery(ctx, s, s.Replica.Read, (*queries.Reader).ListResources, request)
-	if hasExclusions(response.GetResources()) && !readsExclusions(ctx) {
+	if hasExclusions(response.GetResources()) && !readsExclusions(ctx, request) {
 		return nil, errUnreadExclusions
 	}
 	return response, err
@@ -99,7 +99,7 @@ func (s *service) ListResources(ctx context.Context, request *pb.ListResourcesRe
 
 func (s *service) ListActions(ctx context.Context, request *pb.ListActionsRequest) (*pb.ListActionsResponse, error) {
 	response, err := runTimedQuery(ctx, s, s.Replica.Read, (*queries.Reader).ListActions, request)
-	if len(response.GetDeniedActions()) > 0 && !readsExclusions(ctx) {
+	if len(response.GetDeniedActions()) > 0 && !readsExclusions(ctx, request) {
 		return nil, errUnreadExclusions
 	}
 	return response, err
