@@ -19,8 +19,13 @@ func newSuspensionReader() func() time.Duration {
 	}
 }
 
+// readUnslewedClock runs at the hardware's rate, and counts the suspensions that readClock has found.
+func readUnslewedClock() time.Duration {
+	return readSystemClock(unslewedClockID) + time.Duration(processClock.suspendedDuration.Load())
+}
+
 func readSystemClock(id int32) time.Duration {
 	var reading unix.Timespec
-	_ = unix.ClockGettime(id, &reading) // Every supported kernel has both clocks.
+	_ = unix.ClockGettime(id, &reading) // Every supported kernel has these clocks.
 	return time.Duration(reading.Nano())
 }

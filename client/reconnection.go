@@ -222,14 +222,14 @@ func (r *replica) invokeOnRoute(ctx context.Context, sent call, response any, re
 			err = selected.Invoke(callContext, sent.method, omitted, response, grpc.Peer(remote))
 		}
 	}
-	if err != nil && callContext.Err() != nil && ctx.Err() == nil {
+	switch {
+	case err != nil && callContext.Err() != nil && ctx.Err() == nil:
 		return true, err
-	}
-	if err != nil {
+	case err != nil:
 		r.reportRouteFailure(r.convertError(err))
-	} else if hasRouteFailure(response) {
+	case hasRouteFailure(response):
 		sendSignal(r.routeFailures)
-	} else {
+	default:
 		selected.successCount.Add(1)
 	}
 	return false, err

@@ -106,6 +106,7 @@ type checkStream struct {
 	probedAt time.Duration
 	// needsCallerClock is true once the replica has said that it may freeze.
 	needsCallerClock bool
+	callerClock      callerClock
 }
 
 func newCheckStream(r *replica) *checkStream {

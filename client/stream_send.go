@@ -84,7 +84,7 @@ func (s *checkStream) sendNext() {
 	now := readClock()
 	s.lastSentAt = now
 	// In the first heartbeat, a first_id announces that the client knows the reasons of deny rules and conditions.
-	s.header.FirstId, s.header.CallerNanos = 1, int64(now)
+	s.header.FirstId, s.header.CallerNanos = 1, int64(s.callerClock.getStamp(now))
 	s.sendBuffer = s.sendBuffer[:0]
 	if s.hasUnsentHeartbeat() {
 		s.heartbeatSentAt = now

@@ -122,7 +122,10 @@ func (s *checkStream) receiveHeartbeat(response *streamResponse) {
 		s.replica.discoveryDigest.Store(new(response.header.DiscoveryDigest))
 	}
 	now := readClock()
-	s.needsCallerClock = s.needsCallerClock || response.header.NeedsCallerClock
+	if response.header.NeedsCallerClock {
+		s.needsCallerClock = true
+		s.callerClock.followUnslewedClock(readUnslewedClock)
+	}
 	s.replica.extraDelay.Store(int64(min(time.Duration(response.header.ExtraDelayMillis)*time.Millisecond, maxExtraDelay)))
 	if s.heartbeatSentAt != 0 {
 		s.replica.observeHeartbeat(now - s.heartbeatSentAt)

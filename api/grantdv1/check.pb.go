@@ -474,11 +474,11 @@ func (x *BatchCheckResponse) GetResults() []*CheckResponse {
 type CheckStreamRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// checks[i] is answered under the ID first_id + i. Set it in a heartbeat too: if a stream starts with one that has only
-	// caller_nanos, its checks without a context get NO_GRANT in place of DENIED_BY_RULE, CONDITION_FAILED and CONTEXT_MISSING.
+	// caller_nanos, its checks get NO_GRANT in place of DENIED_BY_RULE, CONDITION_FAILED and CONTEXT_MISSING until one has a context.
 	FirstId uint64          `protobuf:"varint,1,opt,name=first_id,json=firstId,proto3" json:"first_id,omitempty"`
 	Checks  []*CheckRequest `protobuf:"bytes,2,rep,name=checks,proto3" json:"checks,omitempty"`
 	// The caller's monotonic clock in nanoseconds, read after the last of these
-	// checks began. 0 means that the caller offers no timebase.
+	// checks began. 0 means that the caller offers no timebase. Use a clock that no time daemon slews.
 	CallerNanos   int64 `protobuf:"varint,3,opt,name=caller_nanos,json=callerNanos,proto3" json:"caller_nanos,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -15,7 +15,7 @@ During a slew of over 5%, the two timebases disagree, so the node takes quorum r
 
 The first start after the upgrade from 0.4.0 sees the counter jump by the sum of the machine's past corrections. That is one faulty timebase, which the protocol tolerates, so no code handles it.
 
-**Remains.** The SDK's `caller_nanos` is still the slewed clock. It counts only with `independent_callers`, and only while the replica is frozen.
+The SDK's `caller_nanos` [followed later](../bugs/caller-clock-is-slewed.md).
 
 ## A precise chrony
 
