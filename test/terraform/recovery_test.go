@@ -3,11 +3,12 @@
 package terraform
 
 import (
-	"errors"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
 
+	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/base/testutil"
 )
 
@@ -53,7 +54,54 @@ func TestCorrectionOfDriftGivesNothingToTheNextUserOfASubject(t *testing.T) {
 	w.applyConfiguration("1 changed")
 	testutil.RequireEqual(t, "alice is an administrator", w.listsAlice("group list"), false)
 	w.runTofu(0, "apply -auto-approve -replace=grantd_group.g")
-	testutil.RequireEqual(t, "alice is an administrator after -replace", w.listsAlice("group list"), true)
+	testutil.RequireEqual(t, "alice is an administrator after -replace", w.listsAlice("group list"), false)
+	w.writeResources(`resource "grantd_group" "g" {; name = "g"; admins = { subjects = ["alice", "lead"] }; %s;};`, w.findReuseAdvice("plan"))
+	w.applyConfiguration("1 changed")
+	testutil.RequireEqual(t, "alice is an administrator with accepted_reuses", w.listsAlice("group list"), true)
+}
+
+// findReuseAdvice returns the attribute that the output of commandLine tells the user to set.
+func (w *serverWorkspace) findReuseAdvice(commandLine string) string {
+	w.Helper()
+	output, _ := w.newTofuCommand(commandLine).CombinedOutput() // A withheld creation fails.
+	advice := regexp.MustCompile(`accepted_reuses = \{.*?\}`).FindString(strings.Join(strings.Fields(string(output)), " "))
+	if advice == "" {
+		w.Fatalf("tofu %s: the output lacks accepted_reuses:\n%s", commandLine, output)
+	}
+	return advice
+}
+
+func TestUnknownKeyGivesNothingToTheNextUserOfASubject(t *testing.T) {
+	w := newServerWorkspace(t)
+	const format = `resource "terraform_data" "d" {; input = %q;};` +
+		`resource "grantd_grant" "g" {; subject = "alice"; resource = terraform_data.d.output; actions = ["read"]; ttl = "1d"; %s;};`
+	w.writeResources(format, "a", "")
+	w.applyAndReuseAlice()
+	w.writeResources(format, "b", "")
+	advice := w.findReuseAdvice("apply -auto-approve")
+	testutil.RequireEqual(t, "alice has the grant", w.listsAlice("list --resource b"), false)
+	w.writeResources(format, "b", advice)
+	w.applyConfiguration()
+	testutil.RequireEqual(t, "alice has the grant with accepted_reuses", w.listsAlice("list --resource b"), true)
+
+	// The attribute does not cover the next reuse.
+	request := &pb.DeprovisionRequest{Kind: pb.DirectoryEntry_USER, EntryId: "second"}
+	w.provision(&pb.Write{Operation: &pb.Write_Deprovision{Deprovision: request}})
+	w.provisionAlice("third")
+	w.runTofu(exitError, "apply -auto-approve -replace=grantd_grant.g", "accepted_reuses")
+	testutil.RequireEqual(t, "the third user has the grant", w.listsAlice("list --resource b"), false)
+}
+
+func TestTaintedDenyRuleCanBeReplacedAndDestroyed(t *testing.T) {
+	w := newServerWorkspace(t)
+	w.writeResources(`resource "grantd_deny_rule" "r" {; name = "first"; resource = "a"; actions = ["read"]; ttl = "1d";};`)
+	w.applyConfiguration()
+	w.runTofu(0, "taint grantd_deny_rule.r")
+	w.applyConfiguration("Run untaint to keep it", "1 added, 0 changed, 1 destroyed")
+	testutil.RequireEqual(t, "existence after the replacement", strings.Contains(w.runCommand("deny-rule list"), "first"), true)
+	w.runTofu(0, "taint grantd_deny_rule.r")
+	w.runTofu(0, "destroy -auto-approve", "1 destroyed")
+	testutil.RequireEqual(t, "existence after the destroy", strings.Contains(w.runCommand("deny-rule list"), "first"), false)
 }
 
 func TestChangedKeyGivesNothingToTheNextUserOfASubject(t *testing.T) {
@@ -79,15 +127,13 @@ func TestRecreatedGroupGivesNothingToTheNextUserOfASubject(t *testing.T) {
 	testutil.RequireEqual(t, "lead is an administrator", strings.Contains(w.runCommand("group list --json"), "lead"), true)
 }
 
-func TestKnownIssueTaintedGroupGivesItsRightsToTheNextUserOfASubject(t *testing.T) {
+func TestTaintedGroupGivesNothingToTheNextUserOfASubject(t *testing.T) {
 	w := newServerWorkspace(t)
 	w.writeResources(`resource "grantd_group" "g" {; name = "g"; admins = { subjects = ["alice", "lead"] };};`)
 	w.applyAndReuseAlice()
 	w.runTofu(0, "taint grantd_group.g")
 	w.runTofu(0, "apply -auto-approve")
-	testutil.ExpectFailure(t, "is an administrator", func() error {
-		return map[bool]error{true: errors.New("the new user is an administrator")}[w.listsAlice("group list")]
-	})
+	testutil.RequireEqual(t, "alice is an administrator", w.listsAlice("group list"), false)
 }
 
 func TestOmittedUpdateEndsTheFormerEntitlement(t *testing.T) {

@@ -26,18 +26,6 @@ func newExistsError(item manifest.Item, record manifest.Record) error {
 	return fmt.Errorf("%s %w; import it with the ID %q", item.GetKey(), errExists, id)
 }
 
-// checkRuleIsFree fails if the name of a new or renamed deny rule is in use. Terraform would destroy the
-// resource that has the name now, although the creation under the other one fails, and so lift the rule.
-func (c comparison) checkRuleIsFree() error {
-	if c.item.Kind != manifest.DenyRule || c.otherRecord == nil || c.state == nil ||
-		c.prior.GetKey() == c.item.GetKey() || c.state.HasEnded(c.item) {
-		return nil
-	}
-	return fmt.Errorf("%w, or add a moved block if another resource has it. With for_each instead of count, no rule moves. "+
-		"If this resource is tainted, untaint it and give -replace",
-		newExistsError(c.item, *c.otherRecord))
-}
-
 // mutexesByKey has a *sync.Mutex for each item key.
 var mutexesByKey sync.Map
 
@@ -99,10 +87,12 @@ func (r *itemResource) compareItem(ctx context.Context, declaration, prior tftyp
 	}); err != nil {
 		return c, err
 	}
-	// Adding a subject to the configuration is a decision for its present user.
 	accepted, priorSubjects := c.state.GetReuseIndexes(), append(c.prior.ListSubjects(), memory.DeclaredSubjects...)
+	declaredReuses, isCreation := decodeAcceptedReuses(declaration), c.prior.GetKey() != c.item.GetKey()
 	maps.DeleteFunc(accepted, func(subject string, index uint64) bool {
-		return !memory.IsImported && memory.AcceptedReuses[subject] != index && slices.Contains(priorSubjects, subject)
+		// An import, and the addition of a subject to an existing resource, are decisions for the present user.
+		isRemembered := memory.IsImported || memory.AcceptedReuses[subject] == index || !slices.Contains(priorSubjects, subject)
+		return declaredReuses[subject] != index && (isCreation || !isRemembered)
 	})
 	c.plan, err = manifest.NewPlan(c.state, []manifest.Item{c.item}, manifest.Options{AcceptedReuses: accepted, GrantLabel: memory.GrantLabel})
 	return c, err
@@ -117,12 +107,14 @@ func (r *itemResource) applyPlan(ctx context.Context, plan *manifest.Plan) (mani
 	return plan.Apply(context.WithoutCancel(ctx), r.client)
 }
 
-// createItem fails if item exists.
-func (r *itemResource) createItem(ctx context.Context, item manifest.Item, memory *resourceMemory) (result manifest.Result, _ error) {
+// planCreation fails if item exists. It accepts only declaredReuses, because Terraform does not tell a new resource from the
+// replacement of one that names a leaver.
+func (r *itemResource) planCreation(
+	ctx context.Context, item manifest.Item, declaredReuses map[string]uint64, grantLabel string,
+) (*manifest.Plan, error) {
 	if r.client == nil {
-		return result, errNotConfigured
+		return nil, errNotConfigured
 	}
-	defer lockItem(item)()
 	var existsError error
 	state, err := manifest.ReadItemState(ctx, r.client, item, func(state *manifest.State, record manifest.Record) bool {
 		if r.kind != manifest.Grant || state.IsEqualGrant(item, record) {
@@ -131,17 +123,30 @@ func (r *itemResource) createItem(ctx context.Context, item manifest.Item, memor
 		return false
 	})
 	if err = cmp.Or(err, existsError); err != nil {
-		return result, err
+		return nil, err
 	}
-	plan, err := manifest.NewPlan(state, []manifest.Item{item}, manifest.Options{AcceptReusedNames: true, GrantLabel: memory.GrantLabel})
+	plan, err := manifest.NewPlan(state, []manifest.Item{item}, manifest.Options{AcceptedReuses: declaredReuses, GrantLabel: grantLabel})
 	if err != nil {
-		return result, err
+		return nil, err
 	}
-	if omissions := slices.Concat(plan.Warnings, plan.Withheld); len(omissions) > 0 {
-		return result, errors.New(omissions[0])
+	if omissions := slices.Concat(plan.Warnings, plan.Withheld); len(plan.Warnings) > 0 || len(omissions) > 0 && plan.CountWrites() == 0 {
+		return nil, errors.New(omissions[0])
+	}
+	return plan, nil
+}
+
+// createItem stores its decisions in memory. The plan is nil if no write was sent.
+func (r *itemResource) createItem(
+	ctx context.Context, item manifest.Item, declaredReuses map[string]uint64, memory *resourceMemory,
+) (*manifest.Plan, manifest.Result, error) {
+	defer lockItem(item)()
+	plan, err := r.planCreation(ctx, item, declaredReuses, memory.GrantLabel)
+	if err != nil {
+		return nil, manifest.Result{}, err
 	}
 	memory.AcceptedReuses, memory.DeclaredSubjects = plan.AcceptedReuses, item.ListSubjects()
-	return r.applyPlan(ctx, plan)
+	result, err := r.applyPlan(ctx, plan)
+	return plan, result, err
 }
 
 // planUpdate returns a plan whose removals, if they come first, are followed by writes that the caller may make.

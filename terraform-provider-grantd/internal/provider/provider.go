@@ -65,12 +65,15 @@ func (grantdProvider) Configure(ctx context.Context, request provider.ConfigureR
 		return
 	}
 	clientConfig, err := values.resolveClientConfig()
+	data := providerData{ruleNames: &ruleNameTracker{usesByKey: map[string]ruleNameUse{}}}
 	if err == nil {
-		response.ResourceData, err = client.New(clientConfig)
+		data.client, err = client.New(clientConfig)
 	}
 	if err != nil {
 		response.Diagnostics.AddError("Cannot configure the grantd provider", err.Error())
+		return
 	}
+	response.ResourceData = data
 }
 
 func (s settings) resolveClientConfig() (client.Config, error) {

@@ -1,6 +1,7 @@
 package provider
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -25,14 +26,18 @@ import (
 // A creation waits this long for the end of an equal grant, which the same run may destroy under another address.
 const equalGrantAttemptCount, equalGrantRetryDelay = 10, 300 * time.Millisecond
 
-const deletedDescription = "(deleted outside Terraform)"
-
 var errNotConfigured = errors.New("the provider's settings are not known yet; first apply the resources that they depend on")
 
 // itemResource manages one item. Terraform's state says which items it owns, so it sets no owner in the cluster, except a grant's label.
 type itemResource struct {
-	kind   *manifest.Kind
-	client *client.Client
+	kind *manifest.Kind
+	providerData
+}
+
+// providerData is shared by the resources of one configured provider, which lasts for one plan or one apply.
+type providerData struct {
+	client    *client.Client
+	ruleNames *ruleNameTracker
 }
 
 var (
@@ -51,7 +56,7 @@ func (r *itemResource) Schema(_ context.Context, _ resource.SchemaRequest, respo
 }
 
 func (r *itemResource) Configure(_ context.Context, request resource.ConfigureRequest, _ *resource.ConfigureResponse) {
-	r.client, _ = request.ProviderData.(*client.Client)
+	r.providerData, _ = request.ProviderData.(providerData)
 }
 
 // reportError returns true if there is an error.
@@ -108,10 +113,11 @@ func (r *itemResource) Create(ctx context.Context, request resource.CreateReques
 	// The ID of a grant whose creation has an unknown outcome is its label without the prefix.
 	id := rand.Text()
 	memory := resourceMemory{GrantLabel: manifest.TerraformLabelPrefix + id}
-	result, err := r.createItem(ctx, item, &memory)
+	declaredReuses := decodeAcceptedReuses(request.Plan.Raw)
+	plan, result, err := r.createItem(ctx, item, declaredReuses, &memory)
 	for attempt := 1; attempt < equalGrantAttemptCount && r.kind == manifest.Grant && errors.Is(err, errExists); attempt++ {
 		if wait.Sleep(ctx, equalGrantRetryDelay) == nil {
-			result, err = r.createItem(ctx, item, &memory)
+			plan, result, err = r.createItem(ctx, item, declaredReuses, &memory)
 		}
 	}
 	// With an error and a state, Terraform marks the resource as tainted, and the next run ends what was created.
@@ -120,6 +126,7 @@ func (r *itemResource) Create(ctx context.Context, request resource.CreateReques
 	if r.reportError(&response.Diagnostics, "create", err) && (!givesAccess || !result.HasUnknownOutcome) {
 		return
 	}
+	r.reportOmissions(&response.Diagnostics, plan)
 	response.State.Raw = request.Plan.Raw
 	response.Diagnostics.Append(response.State.SetAttribute(ctx, path.Root(idAttribute), memory.recordResult(item, result, id))...)
 	response.Diagnostics.Append(memory.saveMemory(ctx, response.Private)...)
@@ -136,15 +143,13 @@ func (r *itemResource) Read(ctx context.Context, request resource.ReadRequest, r
 	r.reportOmissions(&response.Diagnostics, c.plan)
 	record, exists := c.state.FindRecord(c.item)
 	if !exists {
-		switch {
-		case len(c.plan.Changes) == 0: // The item has reached its expires_at, or is withheld from its subject.
-		case len(c.plan.AcceptedReuses) < len(c.state.GetReuseIndexes()):
-			// Create has no memory, and would accept the reuse. A changed description makes Update create the group or entitlement instead.
-			response.Diagnostics.Append(response.State.SetAttribute(ctx, path.Root("description"), deletedDescription)...)
-		default:
+		if len(c.plan.Changes) > 0 { // Otherwise the item has reached its expires_at, or is withheld from its subject.
 			response.State.RemoveResource(ctx)
 		}
 		return
+	}
+	if r.kind == manifest.DenyRule {
+		r.ruleNames.recordRead(c.item.GetKey())
 	}
 	if memory.IsImported {
 		memory.IsImported, memory.AcceptedReuses = false, c.plan.AcceptedReuses
@@ -197,21 +202,25 @@ func (r *itemResource) ModifyPlan(ctx context.Context, request resource.ModifyPl
 	if !declaration.IsFullyKnown() {
 		if r.kind == manifest.DenyRule && copyAttributes(declaration)["name"].IsKnown() && r.client != nil {
 			c, _ := r.compareItem(ctx, declaration, prior, memory) // The apply reports any other error, once all values are known.
-			r.reportError(&response.Diagnostics, "plan", c.checkRuleIsFree())
+			r.reportError(&response.Diagnostics, "plan", r.checkRuleName(c, &response.Diagnostics))
+		} else if r.kind == manifest.DenyRule && !prior.IsNull() && r.client != nil { // The unknown name can be another.
+			rule, err := r.decodeItem(prior)
+			r.reportError(&response.Diagnostics, "plan", cmp.Or(err, r.ruleNames.releaseName(rule)))
 		}
 		return
 	}
 	c, err := r.compareItem(ctx, declaration, prior, memory)
 	if err == nil {
-		err = c.checkRuleIsFree()
+		err = r.checkRuleName(c, &response.Diagnostics)
 	}
 	if request.Plan.Raw.IsNull() && c.state != nil {
-		c.plan, err = manifest.NewDeletionPlan(c.state, c.item)
+		if c.plan, err = manifest.NewDeletionPlan(c.state, c.item); err == nil && r.kind == manifest.DenyRule && len(c.plan.Changes) > 0 {
+			err = r.ruleNames.releaseName(c.item)
+		}
 	}
-	// A changed key forces a replacement, and Create accepts every reuse because it has no prior state.
+	// A changed key forces a replacement, which would destroy the object and then fail to create it.
 	if err == nil && !prior.IsNull() && c.prior.GetKey() != c.item.GetKey() && len(c.plan.Withheld) > 0 {
-		err = fmt.Errorf("%s. The change of a key attribute would give the new user that right; "+
-			"if you mean that, first apply -replace without this change", c.plan.Withheld[0])
+		err = fmt.Errorf("%s. The change of a key attribute would give the new user that right", c.plan.Withheld[0])
 	}
 	if r.reportError(&response.Diagnostics, "plan", err) {
 		return

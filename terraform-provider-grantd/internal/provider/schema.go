@@ -19,7 +19,7 @@ import (
 	"polaris.example/grantd/internal/ops/manifest"
 )
 
-const idAttribute = "id"
+const idAttribute, acceptedReusesAttribute = "id", "accepted_reuses"
 
 // newSchema derives the attributes from the API's message, so a new field needs no code here.
 func newSchema(kind *manifest.Kind) schema.Schema {
@@ -37,6 +37,12 @@ func newSchema(kind *manifest.Kind) schema.Schema {
 		id.PlanModifiers = []planmodifier.String{stringplanmodifier.UseStateForUnknown()}
 	}
 	attributes[idAttribute] = id
+	if !slices.Contains([]*manifest.Kind{manifest.ActionSet, manifest.Condition, manifest.DenyRule}, kind) {
+		attributes[acceptedReusesAttribute] = schema.MapAttribute{
+			Optional: true, ElementType: types.Int64Type,
+			Description: "The subjects that SCIM has given to another user, who is to get this right. Each has the log index of that reuse.",
+		}
+	}
 	return schema.Schema{Attributes: attributes}
 }
 
@@ -103,6 +109,22 @@ func validateKnownAttributes(declaration tftypes.Value, item manifest.Item) erro
 
 // independentAttributes are valid or invalid whatever the values of the other attributes are.
 var independentAttributes = []string{"actions", "action_sets", "condition", "group", "member_group", "name", "resource", "role", "subject"}
+
+// decodeAcceptedReuses returns the known elements of that attribute. The result is never nil.
+func decodeAcceptedReuses(declaration tftypes.Value) map[string]uint64 {
+	var elements map[string]tftypes.Value
+	if value, exists := copyAttributes(declaration)[acceptedReusesAttribute]; exists {
+		_ = value.As(&elements) // An unknown value accepts no reuse.
+	}
+	indexesBySubject := map[string]uint64{}
+	for subject, element := range elements {
+		var index big.Float
+		if element.As(&index) == nil {
+			indexesBySubject[subject], _ = index.Uint64()
+		}
+	}
+	return indexesBySubject
+}
 
 // decodeObject sets the fields of message from the known attributes of object.
 func decodeObject(object tftypes.Value, message protoreflect.Message) error {

@@ -1,0 +1,84 @@
+package provider
+
+import (
+	"fmt"
+	"sync"
+
+	"github.com/hashicorp/terraform-plugin-framework/diag"
+
+	"polaris.example/grantd/internal/ops/manifest"
+)
+
+// ruleNameUse is a set of what the resources of one plan do with the name of an existing deny rule.
+type ruleNameUse int
+
+const (
+	// nameRead is the refresh of a resource that has the rule.
+	nameRead ruleNameUse = 1 << iota
+	// nameClaimed is the plan of a resource without a prior state: a new or a tainted one.
+	nameClaimed
+	// nameReleased is the plan of a destruction or a renaming. The replacement of a tainted resource has none.
+	nameReleased
+)
+
+// ruleNameTracker fails a plan in which the name of a deny rule passes from one resource to another. Terraform would destroy the
+// resource that has the name now, although the creation under the other one fails, and so lift the rule.
+// Terraform plans resources in any order, so the second of the two fails.
+type ruleNameTracker struct {
+	mutex     sync.Mutex
+	usesByKey map[string]ruleNameUse
+}
+
+// addUse returns the earlier uses of key.
+func (t *ruleNameTracker) addUse(key string, use ruleNameUse) ruleNameUse {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	earlierUses := t.usesByKey[key]
+	t.usesByKey[key] |= use
+	return earlierUses
+}
+
+func (t *ruleNameTracker) recordRead(key string) { t.addUse(key, nameRead) }
+
+// claimName accepts a tainted resource, which Terraform refreshes just before its plan.
+func (t *ruleNameTracker) claimName(rule manifest.Item) error {
+	if t.addUse(rule.GetKey(), nameClaimed) != nameRead {
+		return newRuleExistsError(rule)
+	}
+	return nil
+}
+
+func (t *ruleNameTracker) releaseName(rule manifest.Item) error {
+	if t.addUse(rule.GetKey(), nameReleased)&nameClaimed != 0 {
+		return newRuleExistsError(rule)
+	}
+	return nil
+}
+
+func newRuleExistsError(rule manifest.Item) error {
+	return fmt.Errorf("%w, or add a moved block if another resource has it. With for_each instead of count, no rule moves. "+
+		"A tainted rule needs a plan with a refresh, and without create_before_destroy", newExistsError(rule, manifest.Record{}))
+}
+
+// checkRuleName takes the comparison of any kind of item. It fails if a new or renamed deny rule has a name that is in use.
+func (r *itemResource) checkRuleName(c comparison, diagnostics *diag.Diagnostics) error {
+	if r.kind != manifest.DenyRule || c.state == nil || c.prior.GetKey() == c.item.GetKey() {
+		return nil
+	}
+	isInUse, hasPrior := c.otherRecord != nil && !c.state.HasEnded(c.item), c.prior.GetText("name") != ""
+	switch {
+	case isInUse && hasPrior:
+		return newRuleExistsError(c.item)
+	case hasPrior:
+		return r.ruleNames.releaseName(c.prior)
+	case !isInUse:
+		return nil
+	}
+	err := r.ruleNames.claimName(c.item)
+	if err == nil {
+		diagnostics.AddWarning("The plan creates "+c.item.GetKey()+", which exists",
+			"If this resource is tainted, the rule denies nothing between its destruction and its creation. "+
+				"Run untaint to keep it. Otherwise the creation will fail.")
+	}
+	return err
+}
