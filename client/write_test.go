@@ -166,7 +166,7 @@ func TestWriteLeavesASilentReplica(t *testing.T) {
 }
 
 func TestEveryKindOfWriteGetsAnOperationID(t *testing.T) {
-	fields := (&pb.Write{}).ProtoReflect().Descriptor().Fields()
+	fields := (&pb.Write{}).ProtoReflect().Descriptor().Oneofs().ByName("operation").Fields()
 	request := &pb.BatchWriteRequest{}
 	for i := range fields.Len() {
 		write := &pb.Write{}

@@ -136,9 +136,11 @@ type Membership struct {
 	// The log index that removed the member, revoked its subject or deleted one of the groups; 0 if none did.
 	RevokedIndex uint64 `protobuf:"varint,10,opt,name=revoked_index,json=revokedIndex,proto3" json:"revoked_index,omitempty"`
 	// The label of the configuration file that created the membership, if any.
-	Owner         string `protobuf:"bytes,40,opt,name=owner,proto3" json:"owner,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Owner string `protobuf:"bytes,40,opt,name=owner,proto3" json:"owner,omitempty"`
+	// Set by ListMemberships for a revoked membership with an owner.
+	RevocationCause RevocationCause `protobuf:"varint,41,opt,name=revocation_cause,json=revocationCause,proto3,enum=grantd.v1.RevocationCause" json:"revocation_cause,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Membership) Reset() {
@@ -246,6 +248,13 @@ func (x *Membership) GetOwner() string {
 		return x.Owner
 	}
 	return ""
+}
+
+func (x *Membership) GetRevocationCause() RevocationCause {
+	if x != nil {
+		return x.RevocationCause
+	}
+	return RevocationCause_REVOCATION_CAUSE_UNSPECIFIED
 }
 
 // ActionSet is a named set of actions that grants and entitlements refer to.
@@ -1549,7 +1558,7 @@ const file_grantd_v1_group_proto_rawDesc = "" +
 	"\acreator\x18\x04 \x01(\tR\acreator\x12#\n" +
 	"\rcreated_index\x18\x05 \x01(\x04R\fcreatedIndex\x12#\n" +
 	"\rdeleted_index\x18\x06 \x01(\x04R\fdeletedIndex\x12*\n" +
-	"\x11belongs_to_tenant\x18\x0f \x01(\bR\x0fbelongsToTenant\"\x8a\x03\n" +
+	"\x11belongs_to_tenant\x18\x0f \x01(\bR\x0fbelongsToTenant\"\xd1\x03\n" +
 	"\n" +
 	"Membership\x12#\n" +
 	"\rmembership_id\x18\x01 \x01(\tR\fmembershipId\x12\x14\n" +
@@ -1565,7 +1574,8 @@ const file_grantd_v1_group_proto_rawDesc = "" +
 	"\rcreated_index\x18\t \x01(\x04R\fcreatedIndex\x12#\n" +
 	"\rrevoked_index\x18\n" +
 	" \x01(\x04R\frevokedIndex\x12\x14\n" +
-	"\x05owner\x18( \x01(\tR\x05owner\"x\n" +
+	"\x05owner\x18( \x01(\tR\x05owner\x12E\n" +
+	"\x10revocation_cause\x18) \x01(\x0e2\x1a.grantd.v1.RevocationCauseR\x0frevocationCause\"x\n" +
 	"\tActionSet\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aactions\x18\x02 \x03(\tR\aactions\x12#\n" +
@@ -1708,27 +1718,29 @@ var file_grantd_v1_group_proto_goTypes = []any{
 	(*MigrateDelegationsRequest_Delegation)(nil), // 18: grantd.v1.MigrateDelegationsRequest.Delegation
 	(*Principals)(nil),                           // 19: grantd.v1.Principals
 	(*timestamppb.Timestamp)(nil),                // 20: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),                  // 21: google.protobuf.Duration
-	(*ImportOptions)(nil),                        // 22: grantd.v1.ImportOptions
+	(RevocationCause)(0),                         // 21: grantd.v1.RevocationCause
+	(*durationpb.Duration)(nil),                  // 22: google.protobuf.Duration
+	(*ImportOptions)(nil),                        // 23: grantd.v1.ImportOptions
 }
 var file_grantd_v1_group_proto_depIdxs = []int32{
 	19, // 0: grantd.v1.Group.admins:type_name -> grantd.v1.Principals
 	20, // 1: grantd.v1.Membership.not_before:type_name -> google.protobuf.Timestamp
 	20, // 2: grantd.v1.Membership.expires_at:type_name -> google.protobuf.Timestamp
-	19, // 3: grantd.v1.CreateGroupRequest.admins:type_name -> grantd.v1.Principals
-	21, // 4: grantd.v1.AddMemberRequest.ttl:type_name -> google.protobuf.Duration
-	20, // 5: grantd.v1.AddMemberRequest.expires_at:type_name -> google.protobuf.Timestamp
-	20, // 6: grantd.v1.AddMemberRequest.not_before:type_name -> google.protobuf.Timestamp
-	22, // 7: grantd.v1.AddMemberRequest.import_options:type_name -> grantd.v1.ImportOptions
-	18, // 8: grantd.v1.MigrateDelegationsRequest.delegations:type_name -> grantd.v1.MigrateDelegationsRequest.Delegation
-	0,  // 9: grantd.v1.ListGroupsResponse.groups:type_name -> grantd.v1.Group
-	1,  // 10: grantd.v1.ListMembershipsResponse.memberships:type_name -> grantd.v1.Membership
-	2,  // 11: grantd.v1.ListActionSetsResponse.action_sets:type_name -> grantd.v1.ActionSet
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	21, // 3: grantd.v1.Membership.revocation_cause:type_name -> grantd.v1.RevocationCause
+	19, // 4: grantd.v1.CreateGroupRequest.admins:type_name -> grantd.v1.Principals
+	22, // 5: grantd.v1.AddMemberRequest.ttl:type_name -> google.protobuf.Duration
+	20, // 6: grantd.v1.AddMemberRequest.expires_at:type_name -> google.protobuf.Timestamp
+	20, // 7: grantd.v1.AddMemberRequest.not_before:type_name -> google.protobuf.Timestamp
+	23, // 8: grantd.v1.AddMemberRequest.import_options:type_name -> grantd.v1.ImportOptions
+	18, // 9: grantd.v1.MigrateDelegationsRequest.delegations:type_name -> grantd.v1.MigrateDelegationsRequest.Delegation
+	0,  // 10: grantd.v1.ListGroupsResponse.groups:type_name -> grantd.v1.Group
+	1,  // 11: grantd.v1.ListMembershipsResponse.memberships:type_name -> grantd.v1.Membership
+	2,  // 12: grantd.v1.ListActionSetsResponse.action_sets:type_name -> grantd.v1.ActionSet
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_grantd_v1_group_proto_init() }

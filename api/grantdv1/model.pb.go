@@ -23,6 +23,59 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// RevocationCause tells a configuration file whether it may create a revoked grant or membership again.
+type RevocationCause int32
+
+const (
+	// The record is not revoked, has no owner, or was revoked in any other way, such as by an admin.
+	RevocationCause_REVOCATION_CAUSE_UNSPECIFIED RevocationCause = 0
+	// The write had the reason 'applied from the file of the owner "OWNER"', with the record's owner.
+	RevocationCause_REVOCATION_CAUSE_OWNER RevocationCause = 1
+	// A restore lowered the time floor, and the record's validity may have counted from the wrong time.
+	RevocationCause_REVOCATION_CAUSE_LOWERED_FLOOR RevocationCause = 2
+)
+
+// Enum value maps for RevocationCause.
+var (
+	RevocationCause_name = map[int32]string{
+		0: "REVOCATION_CAUSE_UNSPECIFIED",
+		1: "REVOCATION_CAUSE_OWNER",
+		2: "REVOCATION_CAUSE_LOWERED_FLOOR",
+	}
+	RevocationCause_value = map[string]int32{
+		"REVOCATION_CAUSE_UNSPECIFIED":   0,
+		"REVOCATION_CAUSE_OWNER":         1,
+		"REVOCATION_CAUSE_LOWERED_FLOOR": 2,
+	}
+)
+
+func (x RevocationCause) Enum() *RevocationCause {
+	p := new(RevocationCause)
+	*p = x
+	return p
+}
+
+func (x RevocationCause) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (RevocationCause) Descriptor() protoreflect.EnumDescriptor {
+	return file_grantd_v1_model_proto_enumTypes[0].Descriptor()
+}
+
+func (RevocationCause) Type() protoreflect.EnumType {
+	return &file_grantd_v1_model_proto_enumTypes[0]
+}
+
+func (x RevocationCause) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use RevocationCause.Descriptor instead.
+func (RevocationCause) EnumDescriptor() ([]byte, []int) {
+	return file_grantd_v1_model_proto_rawDescGZIP(), []int{0}
+}
+
 // Grant lets a subject perform actions on a resource during [not_before, expires_at).
 type Grant struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -64,9 +117,11 @@ type Grant struct {
 	// The conditions of the grant's ancestors, sorted.
 	InheritedConditions []string `protobuf:"bytes,21,rep,name=inherited_conditions,json=inheritedConditions,proto3" json:"inherited_conditions,omitempty"`
 	// The label of the configuration file that created the grant, if any.
-	Owner         string `protobuf:"bytes,40,opt,name=owner,proto3" json:"owner,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Owner string `protobuf:"bytes,40,opt,name=owner,proto3" json:"owner,omitempty"`
+	// Set by ListGrants for a revoked grant with an owner.
+	RevocationCause RevocationCause `protobuf:"varint,41,opt,name=revocation_cause,json=revocationCause,proto3,enum=grantd.v1.RevocationCause" json:"revocation_cause,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Grant) Reset() {
@@ -251,6 +306,13 @@ func (x *Grant) GetOwner() string {
 		return x.Owner
 	}
 	return ""
+}
+
+func (x *Grant) GetRevocationCause() RevocationCause {
+	if x != nil {
+		return x.RevocationCause
+	}
+	return RevocationCause_REVOCATION_CAUSE_UNSPECIFIED
 }
 
 // ImportOptions makes a grant idempotent by content, without a retry window. A
@@ -583,7 +645,7 @@ var File_grantd_v1_model_proto protoreflect.FileDescriptor
 
 const file_grantd_v1_model_proto_rawDesc = "" +
 	"\n" +
-	"\x15grantd/v1/model.proto\x12\tgrantd.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x88\x06\n" +
+	"\x15grantd/v1/model.proto\x12\tgrantd.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xcf\x06\n" +
 	"\x05Grant\x12\x19\n" +
 	"\bgrant_id\x18\x01 \x01(\tR\agrantId\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x1a\n" +
@@ -611,7 +673,8 @@ const file_grantd_v1_model_proto_rawDesc = "" +
 	"\flost_actions\x18\x13 \x03(\tR\vlostActions\x12\x1c\n" +
 	"\tcondition\x18\x14 \x01(\tR\tcondition\x121\n" +
 	"\x14inherited_conditions\x18\x15 \x03(\tR\x13inheritedConditions\x12\x14\n" +
-	"\x05owner\x18( \x01(\tR\x05owner\"\x8d\x01\n" +
+	"\x05owner\x18( \x01(\tR\x05owner\x12E\n" +
+	"\x10revocation_cause\x18) \x01(\x0e2\x1a.grantd.v1.RevocationCauseR\x0frevocationCause\"\x8d\x01\n" +
 	"\rImportOptions\x12B\n" +
 	"\x0flast_expires_at\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\rlastExpiresAt\x128\n" +
 	"\x18include_revoked_subjects\x18\x02 \x01(\bR\x16includeRevokedSubjects\"\x7f\n" +
@@ -636,7 +699,11 @@ const file_grantd_v1_model_proto_rawDesc = "" +
 	"\brecorded\x18\x05 \x01(\bR\brecorded\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B%Z#polaris.example/grantd/api/grantdv1b\x06proto3"
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01*s\n" +
+	"\x0fRevocationCause\x12 \n" +
+	"\x1cREVOCATION_CAUSE_UNSPECIFIED\x10\x00\x12\x1a\n" +
+	"\x16REVOCATION_CAUSE_OWNER\x10\x01\x12\"\n" +
+	"\x1eREVOCATION_CAUSE_LOWERED_FLOOR\x10\x02B%Z#polaris.example/grantd/api/grantdv1b\x06proto3"
 
 var (
 	file_grantd_v1_model_proto_rawDescOnce sync.Once
@@ -650,32 +717,35 @@ func file_grantd_v1_model_proto_rawDescGZIP() []byte {
 	return file_grantd_v1_model_proto_rawDescData
 }
 
+var file_grantd_v1_model_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_grantd_v1_model_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_grantd_v1_model_proto_goTypes = []any{
-	(*Grant)(nil),                 // 0: grantd.v1.Grant
-	(*ImportOptions)(nil),         // 1: grantd.v1.ImportOptions
-	(*RoleBinding)(nil),           // 2: grantd.v1.RoleBinding
-	(*RoleScope)(nil),             // 3: grantd.v1.RoleScope
-	(*Interval)(nil),              // 4: grantd.v1.Interval
-	(*Error)(nil),                 // 5: grantd.v1.Error
-	nil,                           // 6: grantd.v1.Error.MetadataEntry
-	(*timestamppb.Timestamp)(nil), // 7: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 8: google.protobuf.Duration
+	(RevocationCause)(0),          // 0: grantd.v1.RevocationCause
+	(*Grant)(nil),                 // 1: grantd.v1.Grant
+	(*ImportOptions)(nil),         // 2: grantd.v1.ImportOptions
+	(*RoleBinding)(nil),           // 3: grantd.v1.RoleBinding
+	(*RoleScope)(nil),             // 4: grantd.v1.RoleScope
+	(*Interval)(nil),              // 5: grantd.v1.Interval
+	(*Error)(nil),                 // 6: grantd.v1.Error
+	nil,                           // 7: grantd.v1.Error.MetadataEntry
+	(*timestamppb.Timestamp)(nil), // 8: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 9: google.protobuf.Duration
 }
 var file_grantd_v1_model_proto_depIdxs = []int32{
-	7, // 0: grantd.v1.Grant.not_before:type_name -> google.protobuf.Timestamp
-	7, // 1: grantd.v1.Grant.expires_at:type_name -> google.protobuf.Timestamp
-	7, // 2: grantd.v1.ImportOptions.last_expires_at:type_name -> google.protobuf.Timestamp
-	3, // 3: grantd.v1.RoleBinding.scopes:type_name -> grantd.v1.RoleScope
-	8, // 4: grantd.v1.RoleScope.max_ttl:type_name -> google.protobuf.Duration
-	7, // 5: grantd.v1.Interval.earliest:type_name -> google.protobuf.Timestamp
-	7, // 6: grantd.v1.Interval.latest:type_name -> google.protobuf.Timestamp
-	6, // 7: grantd.v1.Error.metadata:type_name -> grantd.v1.Error.MetadataEntry
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	8, // 0: grantd.v1.Grant.not_before:type_name -> google.protobuf.Timestamp
+	8, // 1: grantd.v1.Grant.expires_at:type_name -> google.protobuf.Timestamp
+	0, // 2: grantd.v1.Grant.revocation_cause:type_name -> grantd.v1.RevocationCause
+	8, // 3: grantd.v1.ImportOptions.last_expires_at:type_name -> google.protobuf.Timestamp
+	4, // 4: grantd.v1.RoleBinding.scopes:type_name -> grantd.v1.RoleScope
+	9, // 5: grantd.v1.RoleScope.max_ttl:type_name -> google.protobuf.Duration
+	8, // 6: grantd.v1.Interval.earliest:type_name -> google.protobuf.Timestamp
+	8, // 7: grantd.v1.Interval.latest:type_name -> google.protobuf.Timestamp
+	7, // 8: grantd.v1.Error.metadata:type_name -> grantd.v1.Error.MetadataEntry
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_grantd_v1_model_proto_init() }
@@ -688,13 +758,14 @@ func file_grantd_v1_model_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_grantd_v1_model_proto_rawDesc), len(file_grantd_v1_model_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_grantd_v1_model_proto_goTypes,
 		DependencyIndexes: file_grantd_v1_model_proto_depIdxs,
+		EnumInfos:         file_grantd_v1_model_proto_enumTypes,
 		MessageInfos:      file_grantd_v1_model_proto_msgTypes,
 	}.Build()
 	File_grantd_v1_model_proto = out.File

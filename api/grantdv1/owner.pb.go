@@ -155,6 +155,60 @@ func (x *SetOwnerRequest) GetReason() string {
 	return ""
 }
 
+// Fence refuses a write with FAILED_PRECONDITION unless the owner of item starts with owner_prefix when the write runs.
+// A lock whose token is that owner thereby also stops the delayed writes of its former holder.
+type Fence struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Item          string                 `protobuf:"bytes,1,opt,name=item,proto3" json:"item,omitempty"`
+	OwnerPrefix   string                 `protobuf:"bytes,2,opt,name=owner_prefix,json=ownerPrefix,proto3" json:"owner_prefix,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Fence) Reset() {
+	*x = Fence{}
+	mi := &file_grantd_v1_owner_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Fence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Fence) ProtoMessage() {}
+
+func (x *Fence) ProtoReflect() protoreflect.Message {
+	mi := &file_grantd_v1_owner_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Fence.ProtoReflect.Descriptor instead.
+func (*Fence) Descriptor() ([]byte, []int) {
+	return file_grantd_v1_owner_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Fence) GetItem() string {
+	if x != nil {
+		return x.Item
+	}
+	return ""
+}
+
+func (x *Fence) GetOwnerPrefix() string {
+	if x != nil {
+		return x.OwnerPrefix
+	}
+	return ""
+}
+
 type ListOwnedItemsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Default 100, at most 1,000.
@@ -166,7 +220,7 @@ type ListOwnedItemsRequest struct {
 
 func (x *ListOwnedItemsRequest) Reset() {
 	*x = ListOwnedItemsRequest{}
-	mi := &file_grantd_v1_owner_proto_msgTypes[2]
+	mi := &file_grantd_v1_owner_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -178,7 +232,7 @@ func (x *ListOwnedItemsRequest) String() string {
 func (*ListOwnedItemsRequest) ProtoMessage() {}
 
 func (x *ListOwnedItemsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_owner_proto_msgTypes[2]
+	mi := &file_grantd_v1_owner_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -191,7 +245,7 @@ func (x *ListOwnedItemsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOwnedItemsRequest.ProtoReflect.Descriptor instead.
 func (*ListOwnedItemsRequest) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_owner_proto_rawDescGZIP(), []int{2}
+	return file_grantd_v1_owner_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ListOwnedItemsRequest) GetPageSize() uint32 {
@@ -220,7 +274,7 @@ type ListOwnedItemsResponse struct {
 
 func (x *ListOwnedItemsResponse) Reset() {
 	*x = ListOwnedItemsResponse{}
-	mi := &file_grantd_v1_owner_proto_msgTypes[3]
+	mi := &file_grantd_v1_owner_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -232,7 +286,7 @@ func (x *ListOwnedItemsResponse) String() string {
 func (*ListOwnedItemsResponse) ProtoMessage() {}
 
 func (x *ListOwnedItemsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_owner_proto_msgTypes[3]
+	mi := &file_grantd_v1_owner_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -245,7 +299,7 @@ func (x *ListOwnedItemsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOwnedItemsResponse.ProtoReflect.Descriptor instead.
 func (*ListOwnedItemsResponse) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_owner_proto_rawDescGZIP(), []int{3}
+	return file_grantd_v1_owner_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ListOwnedItemsResponse) GetItems() []*OwnedItem {
@@ -275,7 +329,10 @@ const file_grantd_v1_owner_proto_rawDesc = "" +
 	"\x05items\x18\x02 \x03(\tR\x05items\x12\x14\n" +
 	"\x05owner\x18\x03 \x01(\tR\x05owner\x12%\n" +
 	"\x0eprevious_owner\x18\x04 \x01(\tR\rpreviousOwner\x12\x16\n" +
-	"\x06reason\x18\x05 \x01(\tR\x06reason\"S\n" +
+	"\x06reason\x18\x05 \x01(\tR\x06reason\">\n" +
+	"\x05Fence\x12\x12\n" +
+	"\x04item\x18\x01 \x01(\tR\x04item\x12!\n" +
+	"\fowner_prefix\x18\x02 \x01(\tR\vownerPrefix\"S\n" +
 	"\x15ListOwnedItemsRequest\x12\x1b\n" +
 	"\tpage_size\x18\x01 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
@@ -296,12 +353,13 @@ func file_grantd_v1_owner_proto_rawDescGZIP() []byte {
 	return file_grantd_v1_owner_proto_rawDescData
 }
 
-var file_grantd_v1_owner_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_grantd_v1_owner_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_grantd_v1_owner_proto_goTypes = []any{
 	(*OwnedItem)(nil),              // 0: grantd.v1.OwnedItem
 	(*SetOwnerRequest)(nil),        // 1: grantd.v1.SetOwnerRequest
-	(*ListOwnedItemsRequest)(nil),  // 2: grantd.v1.ListOwnedItemsRequest
-	(*ListOwnedItemsResponse)(nil), // 3: grantd.v1.ListOwnedItemsResponse
+	(*Fence)(nil),                  // 2: grantd.v1.Fence
+	(*ListOwnedItemsRequest)(nil),  // 3: grantd.v1.ListOwnedItemsRequest
+	(*ListOwnedItemsResponse)(nil), // 4: grantd.v1.ListOwnedItemsResponse
 }
 var file_grantd_v1_owner_proto_depIdxs = []int32{
 	0, // 0: grantd.v1.ListOwnedItemsResponse.items:type_name -> grantd.v1.OwnedItem
@@ -323,7 +381,7 @@ func file_grantd_v1_owner_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_grantd_v1_owner_proto_rawDesc), len(file_grantd_v1_owner_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

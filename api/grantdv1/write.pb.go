@@ -1457,7 +1457,9 @@ type Write struct {
 	//	*Write_UpdateGroup
 	//	*Write_AtomicWrite
 	//	*Write_MigrateDelegations
-	Operation     isWrite_Operation `protobuf_oneof:"operation"`
+	Operation isWrite_Operation `protobuf_oneof:"operation"`
+	// Needs cluster format 6 and the admin role. The audit log omits it. All writes of an atomic batch must have the same.
+	Fence         *Fence `protobuf:"bytes,200,opt,name=fence,proto3" json:"fence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1981,6 +1983,13 @@ func (x *Write) GetMigrateDelegations() *MigrateDelegationsRequest {
 		if x, ok := x.Operation.(*Write_MigrateDelegations); ok {
 			return x.MigrateDelegations
 		}
+	}
+	return nil
+}
+
+func (x *Write) GetFence() *Fence {
+	if x != nil {
+		return x.Fence
 	}
 	return nil
 }
@@ -3374,7 +3383,7 @@ const file_grantd_v1_write_proto_rawDesc = "" +
 	"\x05Audit\x12\x15\n" +
 	"\x11AUDIT_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aROUTINE\x10\x01\x12\f\n" +
-	"\bSECURITY\x10\x02\"\xe8#\n" +
+	"\bSECURITY\x10\x02\"\x91$\n" +
 	"\x05Write\x12;\n" +
 	"\x05grant\x18\x01 \x01(\v2\x17.grantd.v1.GrantRequestB\n" +
 	"\xa2\x9f\x19\x06\b\x01\x10\x01\x18\x01H\x00R\x05grant\x12D\n" +
@@ -3488,7 +3497,8 @@ const file_grantd_v1_write_proto_rawDesc = "" +
 	"\fatomic_write\x18T \x01(\v2\x1d.grantd.v1.AtomicWriteRequestB\n" +
 	"\xa2\x9f\x19\x06\b\x01\x10\x01\x18\x05H\x00R\vatomicWrite\x12c\n" +
 	"\x13migrate_delegations\x18$ \x01(\v2$.grantd.v1.MigrateDelegationsRequestB\n" +
-	"\xa2\x9f\x19\x06\b\x03\x10\x01\x18\x05H\x00R\x12migrateDelegationsB\v\n" +
+	"\xa2\x9f\x19\x06\b\x03\x10\x01\x18\x05H\x00R\x12migrateDelegations\x12'\n" +
+	"\x05fence\x18\xc8\x01 \x01(\v2\x10.grantd.v1.FenceR\x05fenceB\v\n" +
 	"\toperation\"\x9c\x04\n" +
 	"\vWriteResult\x12&\n" +
 	"\x05grant\x18\x01 \x01(\v2\x10.grantd.v1.GrantR\x05grant\x12\x14\n" +
@@ -3641,13 +3651,14 @@ var file_grantd_v1_write_proto_goTypes = []any{
 	(*SetOwnerRequest)(nil),              // 61: grantd.v1.SetOwnerRequest
 	(*UpdateGroupRequest)(nil),           // 62: grantd.v1.UpdateGroupRequest
 	(*MigrateDelegationsRequest)(nil),    // 63: grantd.v1.MigrateDelegationsRequest
-	(*Grant)(nil),                        // 64: grantd.v1.Grant
-	(*Error)(nil),                        // 65: grantd.v1.Error
-	(*Entitlement)(nil),                  // 66: grantd.v1.Entitlement
-	(*AccessRequest)(nil),                // 67: grantd.v1.AccessRequest
-	(*Membership)(nil),                   // 68: grantd.v1.Membership
-	(*DenyRule)(nil),                     // 69: grantd.v1.DenyRule
-	(*descriptorpb.FieldOptions)(nil),    // 70: google.protobuf.FieldOptions
+	(*Fence)(nil),                        // 64: grantd.v1.Fence
+	(*Grant)(nil),                        // 65: grantd.v1.Grant
+	(*Error)(nil),                        // 66: grantd.v1.Error
+	(*Entitlement)(nil),                  // 67: grantd.v1.Entitlement
+	(*AccessRequest)(nil),                // 68: grantd.v1.AccessRequest
+	(*Membership)(nil),                   // 69: grantd.v1.Membership
+	(*DenyRule)(nil),                     // 70: grantd.v1.DenyRule
+	(*descriptorpb.FieldOptions)(nil),    // 71: google.protobuf.FieldOptions
 }
 var file_grantd_v1_write_proto_depIdxs = []int32{
 	28,  // 0: grantd.v1.GrantRequest.ttl:type_name -> google.protobuf.Duration
@@ -3727,40 +3738,41 @@ var file_grantd_v1_write_proto_depIdxs = []int32{
 	62,  // 74: grantd.v1.Write.update_group:type_name -> grantd.v1.UpdateGroupRequest
 	21,  // 75: grantd.v1.Write.atomic_write:type_name -> grantd.v1.AtomicWriteRequest
 	63,  // 76: grantd.v1.Write.migrate_delegations:type_name -> grantd.v1.MigrateDelegationsRequest
-	64,  // 77: grantd.v1.WriteResult.grant:type_name -> grantd.v1.Grant
-	29,  // 78: grantd.v1.WriteResult.time_floor:type_name -> google.protobuf.Timestamp
-	65,  // 79: grantd.v1.WriteResult.error:type_name -> grantd.v1.Error
-	66,  // 80: grantd.v1.WriteResult.entitlement:type_name -> grantd.v1.Entitlement
-	67,  // 81: grantd.v1.WriteResult.request:type_name -> grantd.v1.AccessRequest
-	19,  // 82: grantd.v1.WriteResult.removal:type_name -> grantd.v1.Removal
-	68,  // 83: grantd.v1.WriteResult.membership:type_name -> grantd.v1.Membership
-	69,  // 84: grantd.v1.WriteResult.deny_rule:type_name -> grantd.v1.DenyRule
-	18,  // 85: grantd.v1.WriteResult.results:type_name -> grantd.v1.WriteResult
-	17,  // 86: grantd.v1.BatchWriteRequest.writes:type_name -> grantd.v1.Write
-	23,  // 87: grantd.v1.BatchWriteRequest.preconditions:type_name -> grantd.v1.Precondition
-	22,  // 88: grantd.v1.AtomicWriteRequest.writes:type_name -> grantd.v1.AtomicStep
-	23,  // 89: grantd.v1.AtomicWriteRequest.preconditions:type_name -> grantd.v1.Precondition
-	2,   // 90: grantd.v1.AtomicStep.grant:type_name -> grantd.v1.GrantRequest
-	3,   // 91: grantd.v1.AtomicStep.delegate:type_name -> grantd.v1.DelegateRequest
-	6,   // 92: grantd.v1.AtomicStep.revoke:type_name -> grantd.v1.RevokeRequest
-	42,  // 93: grantd.v1.AtomicStep.create_group:type_name -> grantd.v1.CreateGroupRequest
-	32,  // 94: grantd.v1.AtomicStep.add_member:type_name -> grantd.v1.AddMemberRequest
-	31,  // 95: grantd.v1.AtomicStep.remove_member:type_name -> grantd.v1.RemoveMemberRequest
-	45,  // 96: grantd.v1.AtomicStep.put_action_set:type_name -> grantd.v1.ActionSetRequest
-	57,  // 97: grantd.v1.AtomicStep.put_deny_rule:type_name -> grantd.v1.PutDenyRuleRequest
-	58,  // 98: grantd.v1.AtomicStep.delete_deny_rule:type_name -> grantd.v1.DeleteDenyRuleRequest
-	59,  // 99: grantd.v1.AtomicStep.put_condition:type_name -> grantd.v1.PutConditionRequest
-	60,  // 100: grantd.v1.AtomicStep.delete_condition:type_name -> grantd.v1.DeleteConditionRequest
-	18,  // 101: grantd.v1.BatchWriteResponse.results:type_name -> grantd.v1.WriteResult
-	29,  // 102: grantd.v1.RevokeTokenRequest.issued_at:type_name -> google.protobuf.Timestamp
-	27,  // 103: grantd.v1.RecordAuthorityScopesRequest.scopes:type_name -> grantd.v1.AuthorityScope
-	70,  // 104: grantd.v1.declaration:extendee -> google.protobuf.FieldOptions
-	16,  // 105: grantd.v1.declaration:type_name -> grantd.v1.WriteDeclaration
-	106, // [106:106] is the sub-list for method output_type
-	106, // [106:106] is the sub-list for method input_type
-	105, // [105:106] is the sub-list for extension type_name
-	104, // [104:105] is the sub-list for extension extendee
-	0,   // [0:104] is the sub-list for field type_name
+	64,  // 77: grantd.v1.Write.fence:type_name -> grantd.v1.Fence
+	65,  // 78: grantd.v1.WriteResult.grant:type_name -> grantd.v1.Grant
+	29,  // 79: grantd.v1.WriteResult.time_floor:type_name -> google.protobuf.Timestamp
+	66,  // 80: grantd.v1.WriteResult.error:type_name -> grantd.v1.Error
+	67,  // 81: grantd.v1.WriteResult.entitlement:type_name -> grantd.v1.Entitlement
+	68,  // 82: grantd.v1.WriteResult.request:type_name -> grantd.v1.AccessRequest
+	19,  // 83: grantd.v1.WriteResult.removal:type_name -> grantd.v1.Removal
+	69,  // 84: grantd.v1.WriteResult.membership:type_name -> grantd.v1.Membership
+	70,  // 85: grantd.v1.WriteResult.deny_rule:type_name -> grantd.v1.DenyRule
+	18,  // 86: grantd.v1.WriteResult.results:type_name -> grantd.v1.WriteResult
+	17,  // 87: grantd.v1.BatchWriteRequest.writes:type_name -> grantd.v1.Write
+	23,  // 88: grantd.v1.BatchWriteRequest.preconditions:type_name -> grantd.v1.Precondition
+	22,  // 89: grantd.v1.AtomicWriteRequest.writes:type_name -> grantd.v1.AtomicStep
+	23,  // 90: grantd.v1.AtomicWriteRequest.preconditions:type_name -> grantd.v1.Precondition
+	2,   // 91: grantd.v1.AtomicStep.grant:type_name -> grantd.v1.GrantRequest
+	3,   // 92: grantd.v1.AtomicStep.delegate:type_name -> grantd.v1.DelegateRequest
+	6,   // 93: grantd.v1.AtomicStep.revoke:type_name -> grantd.v1.RevokeRequest
+	42,  // 94: grantd.v1.AtomicStep.create_group:type_name -> grantd.v1.CreateGroupRequest
+	32,  // 95: grantd.v1.AtomicStep.add_member:type_name -> grantd.v1.AddMemberRequest
+	31,  // 96: grantd.v1.AtomicStep.remove_member:type_name -> grantd.v1.RemoveMemberRequest
+	45,  // 97: grantd.v1.AtomicStep.put_action_set:type_name -> grantd.v1.ActionSetRequest
+	57,  // 98: grantd.v1.AtomicStep.put_deny_rule:type_name -> grantd.v1.PutDenyRuleRequest
+	58,  // 99: grantd.v1.AtomicStep.delete_deny_rule:type_name -> grantd.v1.DeleteDenyRuleRequest
+	59,  // 100: grantd.v1.AtomicStep.put_condition:type_name -> grantd.v1.PutConditionRequest
+	60,  // 101: grantd.v1.AtomicStep.delete_condition:type_name -> grantd.v1.DeleteConditionRequest
+	18,  // 102: grantd.v1.BatchWriteResponse.results:type_name -> grantd.v1.WriteResult
+	29,  // 103: grantd.v1.RevokeTokenRequest.issued_at:type_name -> google.protobuf.Timestamp
+	27,  // 104: grantd.v1.RecordAuthorityScopesRequest.scopes:type_name -> grantd.v1.AuthorityScope
+	71,  // 105: grantd.v1.declaration:extendee -> google.protobuf.FieldOptions
+	16,  // 106: grantd.v1.declaration:type_name -> grantd.v1.WriteDeclaration
+	107, // [107:107] is the sub-list for method output_type
+	107, // [107:107] is the sub-list for method input_type
+	106, // [106:107] is the sub-list for extension type_name
+	105, // [105:106] is the sub-list for extension extendee
+	0,   // [0:105] is the sub-list for field type_name
 }
 
 func init() { file_grantd_v1_write_proto_init() }

@@ -70,7 +70,6 @@ It needs the admin role, or the auditor role with --dry-run.`,
 			result, err = plan.Apply(ctx, lock)
 			printWarnings(command, path, result.Warnings)
 			if err != nil {
-				lock.ReleaseStaleMarkers(ctx, result)
 				return fmt.Errorf("%w\n%d of %d writes are known to have succeeded; run the command again to continue from there",
 					prefixErrorLines(path, err), result.WriteCount, plan.CountWrites())
 			}

@@ -164,7 +164,7 @@ func TestKnownIssueLargeApplyInterruptsAMovedMember(t *testing.T) {
 	}
 	testutil.ExpectFailure(t, "which both files allow", func() error {
 		for range 4 {
-			if f.applyInSteps(next, 2); f.listAllowedQueries() == 0 {
+			if f.applyInSteps(next, 1); f.listAllowedQueries() == 0 {
 				return errors.New("an interrupted run refuses u0 read a, which both files allow")
 			}
 		}

@@ -28,7 +28,7 @@ func (f *applyFixture) requestAccess(subject string) {
 	_, _ = f.connectAs(subject).RequestAccess(f.Context(), &pb.RequestAccessRequest{Entitlement: "e", Justification: "a test"})
 }
 
-// removeWithoutMarker removes u0 from g as apply does in version 0.5.0, or without a clock.
+// removeWithoutMarker removes u0 from g as apply does in version 0.5.0.
 func (f *applyFixture) removeWithoutMarker() {
 	f.Helper()
 	_, err := f.connectAs("").RemoveMember(f.Context(), &pb.RemoveMemberRequest{Group: "g", Subject: "u0", Owner: "x"})
@@ -230,7 +230,6 @@ func TestRemovalOfAnInterruptedApplyIsNoRevokeByHand(t *testing.T) {
 			result, err := plan.Apply(ctx, writer)
 			testutil.RequireEqual(t, "the run has failed, and has an unknown outcome",
 				[2]bool{err != nil, result.HasUnknownOutcome}, [2]bool{true, !isSignal})
-			lock.ReleaseStaleMarkers(ctx, result)
 			lock.Release(ctx, manifest.Result{})
 			if writer.pendingRequest != nil {
 				_, err := f.server.BatchWrite(t.Context(), writer.pendingRequest)

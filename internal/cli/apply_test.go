@@ -31,6 +31,11 @@ func newApplyFixture(t *testing.T) *applyFixture {
 	t.Parallel()
 	server, err := testserver.New(slog.New(slog.DiscardHandler))
 	testutil.RequireNoError(t, err)
+	return startApplyFixture(t, server)
+}
+
+func startApplyFixture(t *testing.T, server *testserver.Server) *applyFixture {
+	var err error
 	var listeners [2]net.Listener
 	for index := range listeners {
 		listeners[index], err = new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")

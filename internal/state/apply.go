@@ -223,7 +223,8 @@ func (m *Machine) applyWrite(e *execution.Context, write *pb.Write, laterIDs []s
 		return execution.NewFailedOutcome(failure)
 	}
 
-	requestHash := e.Outcomes.HashRequest(cluster.OmitDerivedFields(write), op.GetOperationId())
+	fence := takeFence(e)
+	requestHash := e.Outcomes.HashRequest(cluster.OmitDerivedFields(e.Write), op.GetOperationId())
 	if recorded := idempotency.FindOutcome(e, requestHash); recorded != nil {
 		return recorded
 	}
@@ -234,7 +235,7 @@ func (m *Machine) applyWrite(e *execution.Context, write *pb.Write, laterIDs []s
 	if failure = cmp.Or(idempotency.AdmitOperation(e, class), e.CheckExpansionBudget()); failure != nil {
 		return execution.NewFailedOutcome(failure)
 	}
-	if refusal := idempotency.CheckBatchOrder(e, laterIDs, m.enforcedConstraints); refusal != nil {
+	if refusal := cmp.Or(checkFence(e, fence), idempotency.CheckBatchOrder(e, laterIDs, m.enforcedConstraints)); refusal != nil {
 		// The refusal is recorded, because another copy of write may come without its batch.
 		op = refusedOperation{op, refusal}
 	}

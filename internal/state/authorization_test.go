@@ -208,7 +208,7 @@ var operationTests = []struct {
 }
 
 func TestOperationTestsCoverEveryOperation(t *testing.T) {
-	testutil.RequireEqual(t, "row count", len(operationTests), (&pb.Write{}).ProtoReflect().Descriptor().Fields().Len())
+	testutil.RequireEqual(t, "row count", len(operationTests), (&pb.Write{}).ProtoReflect().Descriptor().Oneofs().Get(0).Fields().Len())
 }
 
 func TestWritesAreAuthorized(t *testing.T) {

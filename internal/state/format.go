@@ -48,6 +48,9 @@ func findUnavailableFeature(s *tables.Summary, write *pb.Write) (feature string,
 	if kind := writekind.GetKind(write); current < migration.Format(kind.MinFormat) {
 		return kind.Name, migration.Format(kind.MinFormat)
 	}
+	if write.Fence != nil && current < migration.Format6 {
+		return fenceField, migration.Format6
+	}
 	op := newOperation(write)
 	if op, hasFeatures := op.(format6Operation); hasFeatures && current < migration.Format6 && op.FindFormat6Feature() != "" {
 		return op.FindFormat6Feature(), migration.Format6

@@ -1,6 +1,8 @@
 package state
 
 import (
+	"cmp"
+
 	"google.golang.org/protobuf/proto"
 
 	pb "polaris.example/grantd/api/grantdv1"
@@ -153,7 +155,7 @@ func ValidateRetry(write *pb.Write) *apierror.Error {
 	if _, failure := validateOperation(op); failure != nil {
 		return failure
 	}
-	return validation.ValidateWriteFields(write)
+	return cmp.Or(validateFence(write.GetFence()), validation.ValidateWriteFields(write))
 }
 
 // ValidateFirstAttempt is the rest of ValidateWrite: the rules that earlier releases lack.

@@ -1,8 +1,9 @@
-# Open: the first run after a prune without a marker omits the member
+# Open: the first run after a prune by version 0.5.0 omits the member
 
 Found by a model that tested the fixes for version 0.6.0.
 
-- **Symptom.** Version 0.5.0, or a run without a clock, prunes a member. If the very next run with a clock declares it again, that run omits it as revoked by hand, and exits with 2.
-- **Cause.** A revoked record does not say who revoked it, and no run has seen this one undeclared.
-- **Suggested fix.** That of [the killed run](killed-apply-hides-a-revoke.md). The removals of version 0.5.0 would need a search of the audit log.
+- **Symptom.** Version 0.5.0 prunes a member. If the very next run is of version 0.6.0, follows within an hour and declares it again, that run omits it as revoked by hand, and exits with 2.
+- **Cause.** The removal has no reason that names its owner, and no run has seen the record undeclared.
+- **Fixed part.** A run without a clock had the same effect. Its removals now [have that reason](killed-apply-hides-a-revoke.md) (`TestPruneNeedsNoMarker`).
+- **Open part.** Only the audit log shows that a removal of version 0.5.0 named an owner. No search of it has been tried.
 - **Test.** `TestKnownIssueFirstRunAfterAPruneWithoutAMarkerOmitsTheMember` is expected to fail.

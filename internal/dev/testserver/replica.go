@@ -57,16 +57,22 @@ func newReplica() (*replica, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &replica{store: store, startTime: time.Now()}
-	if r.machine, err = state.Open(store, state.Options{AuditArchive: &r.archive}); err != nil {
+	r, err := openReplica(store)
+	if err != nil {
 		return nil, err
 	}
-	r.checker, r.publisher = check.NewChecker(func() clock.Reading { return clock.Reading{} }, &check.RoundRequests{})
 	_, err = r.applyEntry(&wire.LogEntry{ClusterFormat: uint32(migration.LatestFormat), ColdStart: &wire.ColdStart{
 		Members: []*wire.Member{{RaftId: 1, Node: nodeName, Role: wire.Member_VOTER}},
 		Nodes:   []*pb.Node{{Name: nodeName, Site: nodeName, Voter: true}},
 		Admins:  []string{adminSubject},
 	}})
+	return r, err
+}
+
+func openReplica(store kv.Store) (_ *replica, err error) {
+	r := &replica{store: store, startTime: time.Now()}
+	r.checker, r.publisher = check.NewChecker(func() clock.Reading { return clock.Reading{} }, &check.RoundRequests{})
+	r.machine, err = state.Open(store, state.Options{AuditArchive: &r.archive})
 	return r, err
 }
 

@@ -44,6 +44,10 @@ func New(logger *slog.Logger) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
+	return newServer(r, logger)
+}
+
+func newServer(r *replica, logger *slog.Logger) (_ *Server, err error) {
 	s := &Server{replica: r}
 	options := server.Options{LoopCount: 1, IdentifySocket: identifyAdmin, VerifyToken: parseToken, Logger: logger}
 	if s.api, err = server.NewWithFactory(options, func(parts service.Options) server.Backend {

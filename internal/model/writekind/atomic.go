@@ -56,6 +56,9 @@ func RequiresLiveRecord(request *pb.AtomicWriteRequest) bool {
 // copyOperation sets in target the field with the number of the operation of source, and reports whether there is one.
 func copyOperation(target, source proto.Message) (isCopied bool) {
 	source.ProtoReflect().Range(func(sourceField protoreflect.FieldDescriptor, value protoreflect.Value) bool {
+		if sourceField.ContainingOneof() == nil {
+			return true
+		}
 		if field := target.ProtoReflect().Descriptor().Fields().ByNumber(sourceField.Number()); field != nil && value.Message().IsValid() {
 			target.ProtoReflect().Set(field, value)
 			isCopied = true
@@ -79,7 +82,11 @@ func NewAtomicWrite(batch *pb.BatchWriteRequest) (*pb.Write, *apierror.Error) {
 		return nil, apierror.NewInvalid("writes", "must contain at least one write")
 	}
 	request := &pb.AtomicWriteRequest{Preconditions: batch.GetPreconditions()}
+	fence := batch.Writes[0].GetFence()
 	for index, original := range batch.GetWrites() {
+		if !proto.Equal(original.GetFence(), fence) {
+			return nil, apierror.NewInvalid(fmt.Sprintf("writes[%d].fence", index), "must equal that of the first write of an atomic batch")
+		}
 		write, step := proto.CloneOf(original), &pb.AtomicStep{}
 		if !copyOperation(step, write) {
 			var names []string
@@ -94,7 +101,7 @@ func NewAtomicWrite(batch *pb.BatchWriteRequest) (*pb.Write, *apierror.Error) {
 		}
 		*operationID, request.Writes = "", append(request.Writes, step)
 	}
-	return &pb.Write{Operation: &pb.Write_AtomicWrite{AtomicWrite: request}}, nil
+	return &pb.Write{Operation: &pb.Write_AtomicWrite{AtomicWrite: request}, Fence: fence}, nil
 }
 
 // NewAtomicResponse returns the response to batch, given the result of its NewAtomicWrite.

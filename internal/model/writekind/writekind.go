@@ -29,7 +29,7 @@ var kinds, kindsByType = loadKinds()
 // loadKinds panics if a declaration is incomplete, so no program or test starts with one.
 func loadKinds() (all []*Kind, byType map[reflect.Type]*Kind) {
 	byType = map[reflect.Type]*Kind{}
-	fields := (&pb.Write{}).ProtoReflect().Descriptor().Fields()
+	fields := (&pb.Write{}).ProtoReflect().Descriptor().Oneofs().ByName("operation").Fields()
 	for index := range fields.Len() {
 		field := fields.Get(index)
 		declaration := proto.GetExtension(field.Options(), pb.E_Declaration).(*pb.WriteDeclaration)

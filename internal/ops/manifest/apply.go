@@ -136,6 +136,9 @@ func (a *application) sendBatch(ctx context.Context, batch []plannedWrite, isAto
 		switch {
 		case failure == nil:
 			a.addSuccess(batch[index].change, result)
+		case failure.Reason == client.ReasonFailedPrecondition && failure.Metadata["field"] == "fence":
+			a.errors.addError(0, "%w", errLockLost)
+			return
 		case isAtomic:
 			a.addAtomicFailure(batch, failure)
 			return

@@ -12,6 +12,7 @@ import (
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/client"
 	"polaris.example/grantd/internal/base/wait"
+	"polaris.example/grantd/internal/state/entity"
 )
 
 const (
@@ -30,6 +31,10 @@ type Lock struct {
 	client     *client.Client
 	owner      string
 	reportWait func()
+	// runID follows the prefix of every token of this run.
+	runID string
+	// isFenced is true if the cluster refuses the plan's writes once another run has the lock.
+	isFenced bool
 	// stopHeartbeat is nil unless the lock is held.
 	stopHeartbeat func()
 	// mutex guards the remaining fields.
@@ -43,14 +48,14 @@ type Lock struct {
 
 // NewLock returns a lock that is not held. It calls reportWait before it waits for another run.
 func NewLock(c *client.Client, owner string, reportWait func()) *Lock {
-	return &Lock{client: c, owner: owner, reportWait: sync.OnceFunc(reportWait)}
+	return &Lock{client: c, owner: owner, reportWait: sync.OnceFunc(reportWait), runID: rand.Text()}
 }
 
-func (l *Lock) getKey() string { return lockKeyPrefix + l.owner + " token" }
+func (l *Lock) getKey() string { return entity.NewLockKey(l.owner) }
 
 func (l *Lock) readToken(ctx context.Context) (string, error) {
 	// A page token is the item after which the page starts.
-	page, err := l.client.ListOwnedItems(ctx, &pb.ListOwnedItemsRequest{PageToken: lockKeyPrefix + l.owner + " ", PageSize: 1})
+	page, err := l.client.ListOwnedItems(ctx, &pb.ListOwnedItemsRequest{PageToken: entity.LockKeyPrefix + l.owner + " ", PageSize: 1})
 	if items := page.GetItems(); len(items) > 0 && items[0].Item == l.getKey() {
 		return items[0].Owner, nil
 	}
@@ -80,7 +85,7 @@ func (l *Lock) waitForToken(ctx context.Context) (string, error) {
 func (l *Lock) replaceToken(ctx context.Context, prefix string) error {
 	startTime := time.Now()
 	if l.nextToken == "" {
-		l.nextToken = prefix + rand.Text()
+		l.nextToken = prefix + l.runID + rand.Text()
 	} else {
 		startTime = l.refreshTime // An earlier attempt may have stored it.
 	}
@@ -94,7 +99,7 @@ func (l *Lock) replaceToken(ctx context.Context, prefix string) error {
 }
 
 // AcquireWithPlan returns a plan of createPlan on whose state no other run of the owner has written. It takes the lock only
-// if the plan has writes, or an interrupted run has left it held.
+// if the plan has writes, an interrupted run has left it held, or the owner has records but no token, which tombstones require.
 func (l *Lock) AcquireWithPlan(ctx context.Context, createPlan func() (*Plan, error)) (*Plan, error) {
 	for {
 		token, err := l.waitForToken(ctx)
@@ -102,17 +107,39 @@ func (l *Lock) AcquireWithPlan(ctx context.Context, createPlan func() (*Plan, er
 			return nil, err
 		}
 		plan, err := createPlan()
-		if err != nil || plan.skipsLock || plan.CountWrites() == 0 && !strings.HasPrefix(token, heldTokenPrefix) {
+		if err != nil || plan.skipsLock {
 			return plan, err
+		}
+		if lacksToken := token == "" && plan.UnchangedCount > 0; plan.CountWrites() == 0 && !strings.HasPrefix(token, heldTokenPrefix) && !lacksToken {
+			return plan, nil
 		}
 		l.token, l.nextToken = token, ""
 		if err := l.replaceToken(ctx, heldTokenPrefix); err == nil {
 			l.startHeartbeat(ctx)
-			return plan, nil
+			return l.fencePlan(ctx, plan, strings.HasPrefix(token, heldTokenPrefix), createPlan)
 		} else if !errors.Is(err, errLockLost) {
 			return nil, fmt.Errorf("no change was sent, because the lock of the owner %q is unavailable: %w", l.owner, err)
 		}
 	}
+}
+
+// fencePlan follows the acquisition. After a takeover it plans again, because the former holder's writes could run until then.
+func (l *Lock) fencePlan(ctx context.Context, plan *Plan, isTakeover bool, createPlan func() (*Plan, error)) (_ *Plan, err error) {
+	if isTakeover {
+		if plan, err = createPlan(); err != nil {
+			l.Release(ctx, Result{})
+			return nil, err
+		}
+	}
+	if l.isFenced = plan.supportsFence; l.isFenced {
+		fence := &pb.Fence{Item: l.getKey(), OwnerPrefix: heldTokenPrefix + l.runID}
+		for _, current := range plan.steps {
+			for _, planned := range current.writes {
+				planned.write.Fence = fence
+			}
+		}
+	}
+	return plan, nil
 }
 
 func (l *Lock) startHeartbeat(ctx context.Context) {
@@ -151,27 +178,13 @@ func (l *Lock) BatchWrite(ctx context.Context, request *pb.BatchWriteRequest) (*
 	return l.client.BatchWrite(ctx, request)
 }
 
-// VerifyHeld follows a plan that has succeeded. It fails if another run has taken over, because a delayed batch may have followed that run.
+// VerifyHeld follows a plan that has succeeded. Without a fence, it fails if another run has taken over,
+// because a delayed batch may have followed that run.
 func (l *Lock) VerifyHeld(ctx context.Context) error {
-	if l.stopHeartbeat != nil && errors.Is(l.refreshToken(ctx, lockTimeout/2), errLockLost) {
+	if l.stopHeartbeat != nil && !l.isFenced && errors.Is(l.refreshToken(ctx, lockTimeout/2), errLockLost) {
 		return errors.New("another run of this owner took over during the writes, so the cluster may mix both files; apply the right file again")
 	}
 	return nil
-}
-
-// ReleaseStaleMarkers follows a failed plan, also after a signal. If it fails too, the next run releases those markers.
-// It releases none if result has a write that may yet succeed, whose revokes would then count as those of an admin.
-func (l *Lock) ReleaseStaleMarkers(ctx context.Context, result Result) {
-	if l.stopHeartbeat == nil || result.HasUnknownOutcome {
-		return
-	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), lockTimeout/2)
-	defer cancel()
-	if state, err := ReadState(ctx, l.client, l.owner, nil); err == nil {
-		if plan, err := newMarkerCleanupPlan(state, l.owner); err == nil {
-			_, _ = plan.Apply(ctx, l)
-		}
-	}
 }
 
 // Release leaves the lock to its timeout if result has a write that may yet succeed, or if the cluster does not answer.

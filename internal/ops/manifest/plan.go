@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/state/migration"
 )
 
 // Action is what a change does to an object.
@@ -72,6 +73,8 @@ type Plan struct {
 	steps           []step
 	// skipsLock is true if the cluster has no clock, which a Lock needs, and the plan only removes access.
 	skipsLock bool
+	// supportsFence is false if the cluster's format is known to lack Write.Fence.
+	supportsFence bool
 }
 
 type planner struct {
@@ -80,7 +83,7 @@ type planner struct {
 	state      *State
 	itemsByKey map[string][]Item
 	errors     errorList
-	// markers has the values that the plan needs under the keys of newMarkerKey.
+	// markers has the values that the plan needs under the keys of entity.NewMarkerKey.
 	markers map[string]string
 	// withheldRecordIDs has the revoked records whose items stay omitted.
 	withheldRecordIDs  map[string]bool
@@ -136,6 +139,7 @@ func NewPlan(state *State, items []Item, options Options) (*Plan, error) {
 // finishPlan orders the writes.
 func (p *planner) finishPlan() (*Plan, error) {
 	p.steps = p.listSteps()
+	p.supportsFence = p.state.status == nil || migration.DecodeFormat(p.state.status.ClusterFormat) >= migration.Format6
 	return p.Plan, p.errors.joinErrors()
 }
 
@@ -250,7 +254,6 @@ func (p *planner) planDeletions(records []Record) {
 			change.Differences = listDifferences(flattenSpec(spec), nil, slices.Concat(Grant.KeyFields, validityFields)...)
 			p.addRevoke(change, record)
 		case *pb.AddMemberRequest:
-			p.markEnded(records...)
 			if !p.isRemovedWithGroup(record.Item) {
 				p.addMemberRemoval(getRemovalPhase(spec), change, spec, p.Owner)
 			}

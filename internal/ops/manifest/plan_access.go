@@ -98,6 +98,7 @@ func (p *planner) addRenewal(item Item, request *pb.RenewRequest, differences []
 	} else {
 		request.ExpiresAt = timestamppb.New(declared.end)
 	}
+	request.Reason = entity.FormatOwnerReason(p.Owner)
 	change := p.addChange(Update, item, differences)
 	change.isRenewal = true
 	p.addWrite(phaseRenew, change, &pb.Write{Operation: &pb.Write_Renew{Renew: request}})
@@ -132,7 +133,6 @@ func (p *planner) planMembership(item Item, records []Record) {
 	default:
 		change := p.addChange(Replace, item, differences)
 		change.Effect = delegationsEffect
-		p.markEnded(records...)
 		p.addMemberRemoval(phaseClear, change, request, p.Owner)
 		p.addWrite(phaseAddMember, change, write)
 	}
@@ -144,13 +144,17 @@ func (p *planner) addMemberRemoval(target phase, change *Change, member entity.M
 		Subject:     member.GetSubject(),
 		MemberGroup: member.GetMemberGroup(),
 		Owner:       owner,
+		Reason:      entity.FormatOwnerReason(cmp.Or(owner, p.Owner)),
 	}
 	p.addWrite(target, change, &pb.Write{Operation: &pb.Write_RemoveMember{RemoveMember: request}})
 }
 
 func (p *planner) addRevoke(change *Change, record Record) {
-	p.markEnded(record)
-	p.addWrite(phaseRevoke, change, &pb.Write{Operation: &pb.Write_Revoke{Revoke: &pb.RevokeRequest{GrantId: record.ID}}})
+	request := &pb.RevokeRequest{GrantId: record.ID}
+	if p.Owner != "" {
+		request.Reason = entity.FormatOwnerReason(record.owner)
+	}
+	p.addWrite(phaseRevoke, change, &pb.Write{Operation: &pb.Write_Revoke{Revoke: request}})
 }
 
 // getGrantContent returns equal texts for two grants that differ only in their validity and their reason.

@@ -92,7 +92,6 @@ func (p *planner) planTransfers() {
 			change := p.addChange(Adopt, items[0], []Difference{{"owner", []string{record.owner}, []string{p.Owner}}})
 			change.Effect = "ends the former owner's record, and what was delegated through it"
 			if membership, isMembership := record.Spec.(*pb.AddMemberRequest); isMembership {
-				p.markEnded(record)
 				p.addMemberRemoval(phaseTransfer, change, membership, record.owner)
 			} else {
 				p.addRevoke(change, record)

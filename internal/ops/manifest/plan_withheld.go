@@ -71,7 +71,7 @@ func (p *planner) withholdFromSubject(item Item, name, subject string) (isWithhe
 	case p.state.reuseIndexesBySubject[subject] != p.Plan.AcceptedReuses[subject]:
 		advice := "give --accept-reused-names"
 		if p.Owner == "" {
-			advice = "replace the resource"
+			advice = fmt.Sprintf("set accepted_reuses = { %q = %d }", subject, p.state.reuseIndexesBySubject[subject])
 		}
 		p.Withheld = append(p.Withheld, formatOmission(item, name,
 			"SCIM has given the subject of a former user to another one; remove the subject, or "+advice+" if it means the new user"))
@@ -112,11 +112,12 @@ func (p revocationFinder) isRestoredByReuse(item Item) bool {
 		return false
 	}
 	record, isRevoked := p.findRevokedRecord(item, getGrantContent(item))
-	return !isRevoked || record.createdIndex < index
+	mayFollowReuse := func(t entity.Tombstone) bool { return isReplayed(t) || t.CreatedIndex >= index }
+	return (!isRevoked || record.createdIndex < index) && !slices.ContainsFunc(p.listTombstones(item), mayFollowReuse)
 }
 
 func (p *planner) getReuseKey(subject string) string {
-	return newMarkerKey(p.Owner, reuseMarker, hashValues(subject))
+	return entity.NewMarkerKey(p.Owner, reuseMarker, hashValues(subject))
 }
 
 // inheritsRevocations reports whether the plan takes item over from other owners, and no equal record is in force.
@@ -133,7 +134,7 @@ func (p revocationFinder) listRevokedItems(itemDigest string) []revokedItem {
 	if p.revokedItemsByDigest == nil {
 		p.revokedItemsByDigest = map[string][]revokedItem{}
 		for key := range p.state.ownersByKey {
-			if parts := strings.Fields(key); strings.HasPrefix(key, markerKeyPrefix) && len(parts) == 5 && parts[2] == revokedMarker {
+			if parts := strings.Fields(key); strings.HasPrefix(key, entity.MarkerKeyPrefix) && len(parts) == 5 && parts[2] == revokedMarker {
 				p.revokedItemsByDigest[parts[3]] = append(p.revokedItemsByDigest[parts[3]], revokedItem{parts[1], parts[4]})
 			}
 		}
@@ -152,6 +153,30 @@ func (p revocationFinder) hasChangedReason(item Item, itemDigest string) bool {
 	})
 }
 
+// listTombstones returns those of the records that item has had since it last changed.
+func (p revocationFinder) listTombstones(item Item) []entity.Tombstone {
+	declared, hasValidity := item.Spec.(entity.ValidityRequest)
+	if len(p.state.tombstonesByDigest) == 0 || !hasValidity {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(p.state.tombstonesByDigest[entity.HashAccess(describeAccess(item))]), func(t entity.Tombstone) bool {
+		return t.Owner != p.Owner && !p.inheritsRevocations(item) || !declared.GetNotBefore().AsTime().Before(t.ExpiresAt.ToTime()) ||
+			declared.GetExpiresAt() != nil && model.TimeFromProto(declared.GetExpiresAt()) != t.ExpiresAt
+	})
+}
+
+// describeAccess takes a grant or a membership.
+func describeAccess(item Item) *pb.Change {
+	grant, _ := item.Spec.(*pb.GrantRequest)
+	return &pb.Change{
+		Subject: item.GetText("subject"), Group: item.GetText("group"), MemberGroup: item.GetText("member_group"),
+		Resource: grant.GetResource(), Actions: grant.GetActions(), ActionSets: grant.GetActionSets(), Condition: grant.GetCondition(),
+	}
+}
+
+// isReplayed reports whether t comes from the replay of an audit export. The other markers can then be older than its revocation.
+func isReplayed(t entity.Tombstone) bool { return t.CreatedIndex == 0 }
+
 // isRevokedByHand reports whether anything but a plan has revoked the last record of item, and item has not changed since.
 // It then keeps a marker, because the cluster forgets the record after its end.
 func (p revocationFinder) isRevokedByHand(item Item) bool {
@@ -161,11 +186,12 @@ func (p revocationFinder) isRevokedByHand(item Item) bool {
 	content, values := getGrantContent(item), flattenSpec(item.Spec)
 	// A ttl is omitted, because a new default_ttl is no decision about this item.
 	itemDigest, reasonDigest := hashValues(content, values["not_before"], values["expires_at"]), hashReason(item)
-	key := newMarkerKey(p.Owner, revokedMarker, itemDigest+" "+reasonDigest)
+	key := entity.NewMarkerKey(p.Owner, revokedMarker, itemDigest+" "+reasonDigest)
 	record, isRevoked := p.findRevokedRecord(item, content)
-	isRevoked = isRevoked || p.inheritsRevocations(item) &&
+	tombstones := p.listTombstones(item)
+	isRevoked = isRevoked || len(tombstones) > 0 || p.inheritsRevocations(item) &&
 		slices.ContainsFunc(p.listRevokedItems(itemDigest), func(revoked revokedItem) bool { return revoked.reasonDigest == reasonDigest })
-	if p.state.ownersByKey[key] == "" && (!isRevoked || p.hasChangedReason(item, itemDigest)) {
+	if p.state.ownersByKey[key] == "" && (!isRevoked || p.hasChangedReason(item, itemDigest)) && !slices.ContainsFunc(tombstones, isReplayed) {
 		return false
 	}
 	p.markers[key], p.withheldRecordIDs[record.ID] = revokedMarker, true
@@ -193,7 +219,7 @@ func (p revocationFinder) findRevokedRecord(item Item, content string) (_ Record
 		groups := p.state.recordsByKey[newNamedKey(Group, name)]
 		return len(groups) == 0 || groups[0].Spec.(*pb.Group).CreatedIndex > last.createdIndex
 	})
-	if !last.isRevoked || hasLostGroup || p.state.isMarkedEnded(last) {
+	if !last.isRevokedByOthers() || hasLostGroup || p.state.isMarkedEnded(last) {
 		return Record{}, false
 	}
 	return last, true

@@ -35,6 +35,13 @@ type Record struct {
 	owner        string
 	createdIndex uint64
 	isRevoked    bool
+	// revocationCause is unspecified for a revocation by hand, by a suspension or with a group.
+	revocationCause pb.RevocationCause
+}
+
+// isRevokedByOthers is false for a record that a run of its owner, or the lowering of the time floor, has revoked.
+func (r Record) isRevokedByOthers() bool {
+	return r.isRevoked && r.revocationCause == pb.RevocationCause_REVOCATION_CAUSE_UNSPECIFIED
 }
 
 // GetOwner returns the label of a grant or a membership.
@@ -56,6 +63,8 @@ type State struct {
 	status       *pb.GetStatusResponse
 	recordsByKey map[string][]Record
 	ownersByKey  map[string]string
+	// tombstonesByDigest has those of all owners.
+	tombstonesByDigest map[string][]entity.Tombstone
 	// deletedKeys has the groups and action sets that were deleted.
 	deletedKeys map[string]bool
 	// formerMembersByGroup has the unexpired memberships of those deleted groups that are declared.
@@ -92,7 +101,7 @@ func newState() *State {
 		entitlementKeysByGroup: map[string][]string{}, unconfirmedSubjects: map[string]bool{}, reuseIndexesBySubject: map[string]uint64{},
 		provisionedKeys: map[string]bool{}, emptiedKeys: map[string]bool{}, endedRecordsByKey: map[string][]Record{},
 		foreignRecordsByKey: map[string][]Record{}, foreignMembersByGroup: map[string][]Item{}, sharedSetKeys: map[string]bool{},
-		foreignEndedRecordsByKey: map[string][]Record{},
+		foreignEndedRecordsByKey: map[string][]Record{}, tombstonesByDigest: map[string][]entity.Tombstone{},
 	}
 }
 
@@ -166,7 +175,7 @@ type stateReader struct {
 // ReadState reads every named object, and the grants and memberships of owner.
 func ReadState(ctx context.Context, c *client.Client, owner string, items []Item) (*State, error) {
 	r := &stateReader{client: c, state: newState()}
-	_, err := r.runReads(ctx, items, r.readActionSets, r.readRoles, r.readSuspensions, r.readOwners,
+	_, err := r.runReads(ctx, items, r.readActionSets, r.readRoles, r.readSuspensions,
 		func(ctx context.Context) error { return r.readGroups(ctx, "") },
 		func(ctx context.Context) error { return r.readConditions(ctx, "") },
 		func(ctx context.Context) error { return r.readDenyRules(ctx, "") },
@@ -179,6 +188,10 @@ func ReadState(ctx context.Context, c *client.Client, owner string, items []Item
 		},
 	)
 	if err != nil {
+		return nil, err
+	}
+	// The purge replaces a revoked record with a tombstone, so this order finds at least one of them.
+	if err := r.readOwners(ctx); err != nil {
 		return nil, err
 	}
 	r.state.separateEndedRecords(r.state.recordsByKey, r.state.endedRecordsByKey)
@@ -422,6 +435,9 @@ func (r *stateReader) readSuspensions(ctx context.Context) error {
 func (r *stateReader) readOwners(ctx context.Context) error {
 	return visitAll(r, r.client.ListAllOwnedItems(ctx, &pb.ListOwnedItemsRequest{PageSize: pageSize}), func(owned *pb.OwnedItem) {
 		r.state.ownersByKey[owned.Item] = owned.Owner
+		if tombstone, isTombstone := entity.ParseTombstone(owned.Item); isTombstone {
+			r.state.tombstonesByDigest[tombstone.AccessDigest] = append(r.state.tombstonesByDigest[tombstone.AccessDigest], tombstone)
+		}
 	})
 }
 
@@ -431,17 +447,20 @@ func matchesOwner(owner, filter string) bool { return filter == "" || owner == f
 func (r *stateReader) readMemberships(ctx context.Context, request *pb.ListMembershipsRequest, visit func(Record)) error {
 	request.PageSize = pageSize
 	return visitAll(r, r.client.ListAllMemberships(ctx, request), func(m *pb.Membership) {
-		if !matchesOwner(m.Owner, request.Owner) {
-			return
+		if matchesOwner(m.Owner, request.Owner) {
+			visit(newMembershipRecord(m))
 		}
-		spec := &pb.AddMemberRequest{
-			Group: m.Group, Subject: m.Subject, MemberGroup: m.MemberGroup, NotBefore: m.NotBefore, ExpiresAt: m.ExpiresAt, Reason: m.Reason,
-		}
-		visit(Record{
-			ID: m.MembershipId, Item: Item{Kind: Membership, Spec: spec},
-			owner: m.Owner, createdIndex: m.CreatedIndex, isRevoked: m.RevokedIndex != 0,
-		})
 	})
+}
+
+func newMembershipRecord(m *pb.Membership) Record {
+	spec := &pb.AddMemberRequest{
+		Group: m.Group, Subject: m.Subject, MemberGroup: m.MemberGroup, NotBefore: m.NotBefore, ExpiresAt: m.ExpiresAt, Reason: m.Reason,
+	}
+	return Record{
+		ID: m.MembershipId, Item: Item{Kind: Membership, Spec: spec},
+		owner: m.Owner, createdIndex: m.CreatedIndex, isRevoked: m.RevokedIndex != 0, revocationCause: m.RevocationCause,
+	}
 }
 
 // readGrants omits delegations and requested access, which no configuration declares.
@@ -461,5 +480,6 @@ func newGrantRecord(g *pb.Grant) Record {
 	}
 	return Record{
 		ID: g.GrantId, Item: Item{Kind: Grant, Spec: spec}, owner: g.Owner, createdIndex: g.CreatedIndex, isRevoked: g.RevokedIndex != 0,
+		revocationCause: g.RevocationCause,
 	}
 }

@@ -11,6 +11,7 @@ import (
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/model/writekind"
+	"polaris.example/grantd/internal/ops/manifest"
 	"polaris.example/grantd/internal/state/access"
 	"polaris.example/grantd/internal/state/audit"
 )
@@ -71,6 +72,8 @@ type lostHistory struct {
 	retirements []*pb.ServerKeyRetirement
 	imports     lostImports
 	authors     lostAuthors
+	// fileItems finds the grants and memberships that apply must not create again.
+	fileItems *manifest.LostRevocations
 }
 
 type userVersion struct {
@@ -95,6 +98,7 @@ func newLostHistory() *lostHistory {
 		keepsNodeKeys:   map[string]bool{},
 		hadSuspension:   map[string]bool{},
 		imports:         newLostImports(),
+		fileItems:       manifest.NewLostRevocations(),
 		authors:         lostAuthors{map[string][]*pb.AuditCaller{}, map[string]string{}},
 
 		wasReinstated:              map[string]bool{},
@@ -135,6 +139,7 @@ func (h *lostHistory) addEvent(event *pb.AuditEvent) {
 	if h.trackDenyRule(event) || h.trackCondition(event) {
 		return
 	}
+	h.fileItems.AddEvent(event)
 	h.revocations = appendRevocations(h.revocations, event)
 	if newReversal(event) != nil {
 		h.creationIDs[getOperationID(event)] = true

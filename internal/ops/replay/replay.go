@@ -2,12 +2,13 @@
 //
 // It exists for the exports of versions 0.1.0 to 0.4.0, which had no log archive, and is frozen:
 // it infers compensating writes from audit records, and learns no new inference. Package backup
-// applies the archived log instead, which needs none.
+// applies the archived log instead, which needs none. Package manifest says which markers keep apply from undoing a replay.
 //
 // The cluster has format 4 or later, because a cold start raises any earlier one.
 package replay
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,7 +19,9 @@ import (
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/model/writekind"
+	"polaris.example/grantd/internal/ops/manifest"
 	"polaris.example/grantd/internal/state/audit"
+	"polaris.example/grantd/internal/state/migration"
 )
 
 // replayBatchLength keeps a batch of the longest revocations under the request limit.
@@ -26,6 +29,7 @@ const replayBatchLength = 500
 
 // Cluster is the part of the SDK that RepeatRevocations uses.
 type Cluster interface {
+	manifest.RecordLister
 	GetStatus(context.Context) (*pb.GetStatusResponse, error)
 	ExportAudit(context.Context, *pb.ExportAuditRequest) (*pb.ExportAuditResponse, error)
 	ListDirectoryEntries(context.Context, *pb.ListDirectoryEntriesRequest) (*pb.ListDirectoryEntriesResponse, error)
@@ -72,10 +76,10 @@ type replay struct {
 // It writes nothing unless the export is intact and continues the cluster's history without a gap.
 func RepeatRevocations(ctx context.Context, cluster Cluster, export io.Reader) (report Report, err error) {
 	r := &replay{cluster: cluster, lost: newLostHistory()}
-	if err := r.readExport(ctx, export); err != nil {
+	if r.status, err = cluster.GetStatus(ctx); err != nil {
 		return r.report, err
 	}
-	if r.status, err = cluster.GetStatus(ctx); err != nil {
+	if err := r.readExport(ctx, export); err != nil {
 		return r.report, err
 	}
 	if err := r.trackRestoredSuspensions(ctx); err != nil {
@@ -134,6 +138,7 @@ func (r *replay) readExport(ctx context.Context, export io.Reader) error {
 	var verifier audit.Verifier
 	decoder, present := audit.NewDecoder(export), &history{cluster: r.cluster}
 	var firstLost *pb.AuditRecord
+	var listError error // The wrong cluster can cause it, which the fork then explains.
 	for {
 		record, err := decoder.Decode()
 		if errors.Is(err, io.EOF) {
@@ -153,6 +158,7 @@ func (r *replay) readExport(ctx context.Context, export io.Reader) error {
 			}
 			// Security records alone lack the revocations of ordinary grants.
 			firstLost, verifier.RequiresComplete = record, true
+			listError = r.readLoweredRecords(ctx, record.GetIndex())
 		}
 		r.report.LostRecordCount++
 		r.lost.addRecord(record)
@@ -164,7 +170,23 @@ func (r *replay) readExport(ctx context.Context, export io.Reader) error {
 	} else {
 		r.own, err = present.readFromFork(ctx, firstLost, r.lost.clusterID)
 	}
-	return err
+	return cmp.Or(err, listError)
+}
+
+// readLoweredRecords does nothing in a format without owners.
+func (r *replay) readLoweredRecords(ctx context.Context, firstLostIndex uint64) error {
+	if !hasFormat(r.status, migration.Format5) {
+		return nil
+	}
+	return r.lost.fileItems.ReadLoweredRecords(ctx, r.cluster, firstLostIndex)
+}
+
+// listMarkerWrites returns none in a format without owners, in which apply cannot run.
+func (r *replay) listMarkerWrites() []*pb.Write {
+	if !hasFormat(r.status, migration.Format5) {
+		return nil
+	}
+	return r.lost.fileItems.ListWrites()
 }
 
 // planWrites returns the writes that remain to be sent.
@@ -217,7 +239,7 @@ func (r *replay) planWrites(ctx context.Context) ([]*pb.Write, error) {
 	byName := r.listRetentionWrites()
 	for _, write := range slices.Concat(
 		userRenames, inactiveUsers, r.lost.revocations, deactivations, formerUsers, inactiveReuses,
-		memberRemovals, groupDeletions, renames, handovers, r.listNodeRemovals(), reversals,
+		memberRemovals, groupDeletions, renames, handovers, r.listNodeRemovals(), reversals, r.listMarkerWrites(),
 	) {
 		adaptFields(r.status, write) // An earlier run has executed the adapted write.
 		switch {

@@ -47,6 +47,18 @@ func (c stateCluster) ListGroups(_ context.Context, request *pb.ListGroupsReques
 	return c.NewReader().ListGroups(statetest.RecoveryCaller, request)
 }
 
+func (c stateCluster) ListOwnedItems(_ context.Context, request *pb.ListOwnedItemsRequest) (*pb.ListOwnedItemsResponse, error) {
+	return c.NewReader().ListOwnedItems(statetest.RecoveryCaller, request)
+}
+
+func (c stateCluster) ListGrants(_ context.Context, request *pb.ListGrantsRequest) (*pb.ListGrantsResponse, error) {
+	return c.NewReader().ListGrants(statetest.RecoveryCaller, request)
+}
+
+func (c stateCluster) ListMemberships(_ context.Context, request *pb.ListMembershipsRequest) (*pb.ListMembershipsResponse, error) {
+	return c.NewReader().ListMemberships(statetest.RecoveryCaller, request)
+}
+
 func (c stateCluster) ListSuspendedSubjects(
 	_ context.Context, request *pb.ListSuspendedSubjectsRequest,
 ) (*pb.ListSuspendedSubjectsResponse, error) {

@@ -87,6 +87,7 @@ func (r *Reader) ListGrants(caller *wire.Caller, request *pb.ListGrantsRequest) 
 		if isMatch {
 			// A candidate that does not match counts too: its revocation may be why, and it may become the page token.
 			listed = g.ToProto(r.observeGrant(g))
+			listed.RevocationCause = g.GetRevocationCause(listed.RevokedIndex)
 			isMatch = r.matchesFilter(g, filter) && r.matchesActions(snapshot, g, request)
 			if isMatch {
 				r.markLostActions(g, listed)

@@ -144,6 +144,7 @@ func (r *Reader) ListMemberships(caller *wire.Caller, request *pb.ListMembership
 		isMatch := r.view.Grants.IsRetained(g) && filter.matchesRecord(g) && !r.visibility.isForeignNesting(caller, g)
 		if isMatch {
 			membership = g.ToMembership(getEndIndex(r.view.Grants.GetRevokedIndex(g.ID), deletions.FindDeletion(g).GetIndex()))
+			membership.RevocationCause = g.GetRevocationCause(membership.RevokedIndex)
 			isMatch = request.GetIncludeInactive() || membership.RevokedIndex == 0 && g.GetValidity().ExpiresAt > r.summary.Floor
 		}
 		if isMatch && request.GetIncludeInherited() && !r.visibility.canListMemberships(caller, g.Subject, g.MemberOf) {

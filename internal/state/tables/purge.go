@@ -258,6 +258,7 @@ func (p purger) removeRecord(g entity.Grant) {
 			p.Requests.PutRequest(q)
 		}
 	}
+	p.putTombstone(g)
 	p.Quotas.releaseQuotas(g)
 	p.Grants.releaseShape(g)
 	p.Grants.unlistGrant(g)

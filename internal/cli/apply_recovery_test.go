@@ -1,0 +1,243 @@
+package cli_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/base/testutil"
+	"polaris.example/grantd/internal/ops/manifest"
+	"polaris.example/grantd/internal/ops/replay"
+)
+
+// These tests cover the runs that follow a killed run, a takeover of the lock or a restore.
+
+func TestKilledApplyDoesNotHideALaterRevokeByHand(t *testing.T) {
+	f := newApplyFixture(t)
+	content := formatTeamFile("x", "u0, u1", "a")
+	f.applyFile(content, "")
+	f.applyInSteps(formatTeamFile("x", "u1", "a")+"action_sets: [{name: s, actions: read}]", 1)
+	f.runCommands("check u0 read a", "revoke-subject u0")
+	testutil.RequireEqual(t, "changes of the next run", len(f.planFile(content).Changes), 0)
+}
+
+// A run without a clock can write no marker.
+func TestPruneNeedsNoMarker(t *testing.T) {
+	f := newApplyFixture(t)
+	content := formatTeamFile("x", "u0, u1", "a")
+	f.applyFile(content, "")
+	f.applyInSteps(formatTeamFile("x", "u1", "a"), 1)
+	f.expectDenied("u0 read a")
+	f.applyFile(content, "", "+ membership")
+	f.runCommands("check u0 read a")
+}
+
+// purgeRevokedRecords advances the time until the cluster has removed the records that are revoked now.
+func (f *applyFixture) purgeRevokedRecords() {
+	for _, step := range []time.Duration{2 * time.Hour, 2 * time.Minute, 0, 0, 0, 0, 0, 0} {
+		testutil.RequireNoError(f, f.server.AdvanceTime(step))
+	}
+}
+
+func TestApplyKeepsARevokeWhoseRecordWasPurged(t *testing.T) {
+	for name, commands := range map[string][]string{
+		"revocation": {"group remove-member g u0", "revoke-subject u1"},
+		"suspension": {"suspend-subject u0", "suspend-subject u1", "reinstate-subject u0", "reinstate-subject u1"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newApplyFixture(t)
+			formatFile := func(subjects string) string {
+				return formatTeamFile("x", subjects, "a") + "- {subject: u1, actions: [write, read], resource: b}"
+			}
+			content := formatFile("u0, u2")
+			f.applyFile(content, "")
+			f.applyFile(formatFile("u0"), "--prune")
+			f.runCommands(commands...)
+			f.purgeRevokedRecords()
+			for range 2 {
+				f.expectCommand(2, content, "apply -", "revoked by hand")
+				f.expectDenied("u0 read a", "u1 read b")
+				f.runCommands("check u2 read a")
+			}
+			f.applyFile(content, "--restore-revoked")
+			f.runCommands("check u0 read a", "check u1 read b", "group delete g")
+			f.purgeRevokedRecords()
+			f.applyFile(content, "")
+			f.runCommands("check u0 read a")
+		})
+	}
+}
+
+func TestDelayedBatchIsRefusedAfterTheTakeoverOfItsLock(t *testing.T) {
+	testutil.SkipInQuickSuite(t)
+	f := newApplyFixture(t)
+	f.applyFile(formatTeamFile("x", "u0", "a"), "")
+	ctx, cancel := context.WithCancel(t.Context())
+	lock := manifest.NewLock(f.connectAs(""), "x", func() {})
+	plan, err := lock.AcquireWithPlan(ctx, func() (*manifest.Plan, error) { return f.planFile(formatTeamFile("x", "u0, u1", "a")), nil })
+	cancel() // This ends the heartbeat, as a stalled connection does.
+	testutil.RequireNoError(t, err)
+
+	// The first half of the delay ends between the plan of the next run and its takeover.
+	next, planCount := manifest.NewLock(f.connectAs(""), "x", func() {}), 0
+	nextPlan, err := next.AcquireWithPlan(t.Context(), func() (*manifest.Plan, error) {
+		created := f.planFile(formatTeamFile("x", "u0", "a", "b"))
+		if planCount++; planCount == 1 {
+			_, err := f.planFile(formatTeamFile("x", "u0, u2", "a")).Apply(t.Context(), f.server)
+			return created, err
+		}
+		return created, nil
+	})
+	testutil.RequireNoError(t, err)
+	result, err := nextPlan.Apply(t.Context(), next)
+	next.Release(t.Context(), result)
+	testutil.RequireNoError(t, err)
+
+	// The batch has passed the lock's check in the client before the stall, and arrives now.
+	if _, err = plan.Apply(t.Context(), f.connectAs("")); err == nil || !strings.Contains(err.Error(), "has taken over") {
+		t.Errorf("the error is %v, expected the loss of the lock", err)
+	}
+	f.expectDenied("u1 read b", "u2 read b")
+}
+
+func (f *applyFixture) createBackup() []byte {
+	image, err := f.server.CreateBackup()
+	testutil.RequireNoError(f, err)
+	return image
+}
+
+// restoreAndReplay returns a cluster that has recovered from image, and from the audit export of f.
+func (f *applyFixture) restoreAndReplay(image []byte) *applyFixture {
+	f.Helper()
+	export := f.expectCommand(0, "", "audit export")
+	export = export[:strings.LastIndex(export, "}\n")+2]
+	server, err := f.server.RestoreBackup(image, slog.New(slog.DiscardHandler))
+	testutil.RequireNoError(f, err)
+	restored := startApplyFixture(f.T, server)
+	connection := restored.connectAs("")
+	_, err = replay.RepeatRevocations(f.Context(), connection, bytes.NewBufferString(export))
+	testutil.RequireNoError(f, err)
+	_, err = connection.AcceptGrants(f.Context(), &pb.AcceptGrantsRequest{RevocationsRepeated: true})
+	testutil.RequireNoError(f, err)
+	return restored
+}
+
+func TestApplyAfterARestoreKeepsTheLostRevokes(t *testing.T) {
+	f := newApplyFixture(t)
+	const format = fileHeader + "grants: [{subject: [u0, u1], resource: a, actions: [%s]}]"
+	f.applyFile(fmt.Sprintf(format, "read"), "")
+	image, next := f.createBackup(), fmt.Sprintf(format, "read, write")
+	f.applyFile(next, "")
+	f.runCommands("revoke-subject u0")
+	f = f.restoreAndReplay(image)
+	for range 2 {
+		f.expectCommand(2, next, "apply -", "subject=u0 resource=a is omitted")
+		f.expectDenied("u0 read a")
+		f.runCommands("check u1 write a")
+	}
+	f.applyFile(next, "--restore-revoked")
+	f.runCommands("check u0 write a")
+}
+
+func TestApplyAfterARestoreKeepsTheRevokeOfARenewedRecord(t *testing.T) {
+	f := newApplyFixture(t)
+	start := time.Now()
+	formatFile := func(length time.Duration) string {
+		return fmt.Sprintf("owner: x\ngroups: [{name: g}]\nmemberships: [{group: g, subject: u0, expires_at: %[1]s}]\n"+
+			"grants: [{subject: u1, resource: a, actions: [write, read], delegation_depth: 1, expires_at: %[1]s}]",
+			start.Add(length).Format(time.RFC3339))
+	}
+	f.applyFile(formatFile(time.Hour), "")
+	image := f.createBackup()
+	f.applyFile(formatFile(2*time.Hour), "", "2 to update")
+	f.runCommands("group remove-member g u0", "revoke-subject u1")
+	f.restoreAndReplay(image).expectCommand(2, formatFile(2*time.Hour), "apply -", "No changes", "subject=u0 is omitted")
+}
+
+// drawAccessFile returns a file in which each item allows one check of listAllowedQueries, and the bits of those checks.
+func drawAccessFile(random *rand.Rand) (content string, declaredBits uint) {
+	memberships, grants := "memberships:\n", "grants:\n- {group: g, actions: read, resource: b}\n"
+	for subject := range 3 {
+		if choice := random.IntN(3); choice < 2 {
+			grants += fmt.Sprintf("- {subject: u%d, actions: %s, resource: a}\n", subject, []string{"read", "write"}[choice])
+			declaredBits |= 1 << (4*subject + 2*choice)
+		}
+		if random.IntN(4) > 0 {
+			memberships += fmt.Sprintf("- {group: g, subject: u%d}\n", subject)
+			declaredBits |= 1 << (4*subject + 1)
+		}
+	}
+	// Two nestings keep a run from being atomic.
+	for _, group := range [][]string{{"m", "n"}, {"o", "p"}}[random.IntN(2)] {
+		memberships += "- {group: g, member_group: " + group + "}\n"
+	}
+	return "owner: x\ndefault_ttl: 30d\ngroups: [{name: g}, {name: m}, {name: n}, {name: o}, {name: p}]\n" + memberships + grants, declaredBits
+}
+
+// applyUntilKilled returns the plan of a run that has stopped after stepCount writes, and whose lock has then ended.
+func (f *applyFixture) applyUntilKilled(content string, stepCount int) (_ *manifest.Plan, isComplete bool) {
+	lock := manifest.NewLock(f.connectAs(""), "x", func() {})
+	plan, err := lock.AcquireWithPlan(f.Context(), func() (*manifest.Plan, error) { return f.planFile(content), nil })
+	testutil.RequireNoError(f, err)
+	defer lock.Release(f.Context(), manifest.Result{})
+	if _, err = plan.Apply(f.Context(), &steppingWriter{observingWriter{applyFixture: f}, stepCount}); !errors.Is(err, context.Canceled) {
+		testutil.RequireNoError(f, err)
+	}
+	return plan, err == nil
+}
+
+func TestKillsRestoresAndDelayedBatchesUndoNoRevoke(t *testing.T) {
+	testutil.SkipInQuickSuite(t)
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			f, random := newApplyFixture(t), rand.New(rand.NewPCG(seed, 2))
+			content, declaredBits := drawAccessFile(random)
+			f.applyFile(content, "")
+			image, delayedPlan := f.createBackup(), &manifest.Plan{}
+			// A run must omit revokedBits, and may omit omittableBits. A restore repeats the revokes of the subjects in replayedBits.
+			var revokedBits, omittableBits, replayedBits uint
+			for round := range 60 {
+				switch allowedBits, subject := f.listAllowedQueries(), random.IntN(3); random.IntN(11) {
+				case 0:
+					f.expectCommand(0, "", fmt.Sprintf("grant u%d list c --ttl 1h", subject)) // The revocation must match something.
+					f.runCommands(fmt.Sprint("revoke-subject u", subject))
+					subjectBits := uint(0b1111) << (4 * subject)
+					revokedBits, replayedBits = revokedBits|allowedBits&subjectBits, replayedBits|subjectBits
+					omittableBits |= revokedBits
+				case 1:
+					image, replayedBits = f.createBackup(), omittableBits
+				case 2:
+					f, delayedPlan, omittableBits = f.restoreAndReplay(image), &manifest.Plan{}, omittableBits|replayedBits
+					image = f.createBackup()
+				case 3:
+					_, _ = delayedPlan.Apply(t.Context(), f.server) // The cluster refuses its first batch.
+					testutil.RequireEqual(t, "allowed checks after a delayed batch", f.listAllowedQueries(), allowedBits)
+				case 4:
+					f.purgeRevokedRecords()
+				case 5, 6:
+					content, declaredBits = drawAccessFile(random)
+					fallthrough
+				default:
+					var isComplete bool
+					delayedPlan, isComplete = f.applyUntilKilled(content, random.IntN(24))
+					if revokedBits &= declaredBits; isComplete {
+						omittableBits &= declaredBits
+						if actual := f.listAllowedQueries(); actual&^omittableBits != declaredBits&^omittableBits {
+							t.Fatalf("round %d allows %012b, expected %012b apart from %012b", round, actual, declaredBits, omittableBits)
+						}
+					}
+				}
+				if restored := f.listAllowedQueries() & revokedBits; restored != 0 {
+					t.Fatalf("round %d allows the revoked checks %012b:\n%s", round, restored, content)
+				}
+			}
+		})
+	}
+}
