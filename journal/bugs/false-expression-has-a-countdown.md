@@ -1,7 +1,7 @@
-# Open: My access shows a countdown for a grant whose expression is always false
+# My access counted down a grant whose expression is always false
 
-- **Found by:** a model that tested the console for version 0.6.0.
-- **Symptom:** the row has a countdown and no refusal, while every check answers `CONDITION_FAILED`.
-- **Cause:** not examined.
-- **Fix:** none has been tried.
-- **Test:** `TestKnownIssueMyAccessShowsNoRefusalForAFalseExpression` is expected to fail.
+- **Found by:** a model that tested the console of version 0.6.0, before its release.
+- **Symptom:** the page showed the remaining time and no refusal, although every check denied.
+- **Cause:** the page has no context, so it evaluated no expression.
+- **Fix:** it evaluates the expression without the variable `context`, for the rest of the grant's validity. CEL returns false then only if no context could change that. A contradiction between two tests of the context, such as `context.a > 2 && context.a < 1`, is not recognized. In general that is a satisfiability problem.
+- **Test:** `TestMyAccessShowsARefusalForAnExpressionThatNoContextMeets`.

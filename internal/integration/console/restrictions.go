@@ -7,6 +7,7 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/model/condition"
 	"polaris.example/grantd/internal/state/entity"
 )
 
@@ -156,6 +157,9 @@ func (f *restrictionFinder) findOwnRestriction(g *pb.Grant) (result restriction)
 		result.IsIncomplete = len(causes) == 0 && g.GetSubject() == ""
 	} else if access == nil {
 		result.IsIncomplete = f.hasUnreadableSet(g)
+	} else if causes := f.describeBrokenConditions(g); len(causes) > 0 {
+		// The lookup of all grants evaluates no expression.
+		result.Causes, result.IsRefused = append(result.Causes, causes...), true
 	}
 	return result
 }
@@ -243,9 +247,20 @@ func (f *restrictionFinder) describeBrokenConditions(g *pb.Grant) (causes []stri
 			causes = append(causes, "condition "+name+" was deleted")
 		case index >= 0 && len(conditions.Items[index].GetDeletedGroups()) > 0:
 			causes = append(causes, "condition "+name+" requires a deleted group")
+		case index >= 0 && conditions.Items[index].GetExpression() != "" &&
+			condition.IsUnsatisfiable(conditions.Items[index].GetExpression(), model.NewTime(f.Now), getLatestEnd(g)):
+			causes = append(causes, "condition "+name+" is false in every context")
 		}
 	}
 	return causes
+}
+
+// getLatestEnd returns the expiry of g, or the latest time if g has none.
+func getLatestEnd(g *pb.Grant) model.Time {
+	if g.GetExpiresAt() == nil {
+		return model.MaxTime
+	}
+	return model.TimeFromProto(g.GetExpiresAt())
 }
 
 // listRequestRestrictions returns the causes that restrict the grants of the caller's active request.
