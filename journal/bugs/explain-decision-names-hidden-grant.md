@@ -1,7 +1,7 @@
-# Open: the decision of `Explain` has the ID of a hidden grant
+# The decision of `Explain` named a grant that it hid
 
-- **Found by:** a model that fixed the console for version 0.6.0.
-- **Symptom:** a former member gets the ID and the expiry of a grant that its group got after the removal.
-- **Cause:** `Explain` [omits the candidate](explain-shows-later-grants-to-former-member.md), but returns the decision of `Check` unchanged.
-- **Fix:** none has been tried.
-- **Test:** `TestKnownIssueExplainDecisionHasTheIDOfAHiddenGrant` is expected to fail.
+- **Found by:** a model that fixed the disclosure of a group's later grants to its former members.
+- **Symptom:** the candidates omitted a grant that the group got after the caller had left, but the decision had its ID and expiry.
+- **Cause:** only the candidates were filtered.
+- **Fix:** if the deciding grant is hidden, the decision is that of the first visible candidate that has ended, or `NO_GRANT`. `Check` still names the grant, because its answer does not depend on the caller.
+- **Test:** `TestExplainDecisionNamesNoHiddenGrant`.

@@ -115,11 +115,26 @@ func (r *Reader) ExplainCheck(caller *wire.Caller, request *pb.CheckRequest, int
 			response.SessionExpiresAt = session.ExpiresAt.ToProto()
 		}
 	}
+	visibleDecision := e.replaceHiddenGrant(decision, candidates)
 	if err := r.finishQuery(max(e.snapshot.GetChangedIndex(), r.summary.GetSuspensionChangedIndex()), nil); err != nil {
 		return nil, err
 	}
-	response.Decision = NewCheckResponse(decision, r.GetChangedIndex(), interval)
+	response.Decision = NewCheckResponse(visibleDecision, r.GetChangedIndex(), interval)
 	return response, nil
+}
+
+// replaceHiddenGrant returns, if findCandidates has hidden the grant of decision, the denial that the remaining candidates give.
+func (e *explainer) replaceHiddenGrant(decision model.Decision, candidates []candidate) model.Decision {
+	if !hasEnded(decision.Reason) || len(candidates) > 0 && candidates[0].ID == decision.GrantID {
+		return decision
+	}
+	if _, exists := e.view.Grants.FindGrant(decision.GrantID); !exists {
+		return decision
+	}
+	if index := slices.IndexFunc(candidates, func(c candidate) bool { return hasEnded(c.reason) }); index >= 0 {
+		return model.Decision{Reason: candidates[index].reason, GrantID: candidates[index].ID, ExpiresAt: candidates[index].getExpiry()}
+	}
+	return model.Decision{Reason: pb.Reason_NO_GRANT}
 }
 
 // findLatestExpiry returns the latest end among decision, which must allow, and the allowing candidates.

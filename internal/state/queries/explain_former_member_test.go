@@ -33,3 +33,16 @@ func TestExplainHidesFromAFormerMemberWhatItsGroupGotLater(t *testing.T) {
 		})
 	}
 }
+
+func TestExplainDecisionNamesNoHiddenGrant(t *testing.T) {
+	f, earlier, _ := statetest.NewGroupFixture(t)
+	f.ApplyWrites("admin", f.NewRevoke(earlier))
+	f.RunWrite("admin", `remove_member {group: "sre" subject: "alice"}`)
+	hidden := f.RunWrite("admin", `grant {group: "engineers" resource: "docs/a" actions: "read" ttl {seconds: 172800}}`).Grant
+	response := explainCheck(f, "alice", "alice")
+	for _, candidate := range response.Candidates {
+		testutil.RequireEqual(t, "grant shown to alice", candidate.Chain[0].GrantId, earlier.GrantId)
+	}
+	testutil.RequireEqual(t, "grant of the decision for alice", response.Decision.GrantId, earlier.GrantId)
+	testutil.RequireEqual(t, "grant of the decision for an admin", explainCheck(f, "admin", "alice").Decision.GrantId, hidden.GrantId)
+}
