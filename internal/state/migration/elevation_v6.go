@@ -18,6 +18,8 @@ var (
 	RequestsFollowTheirEligibility = newRule(Format6, "RequestsFollowTheirEligibility")
 	// GroupDeletionsKeepApprovals keeps the approval of a member of a deleted group that had already joined another within the approvers.
 	GroupDeletionsKeepApprovals = newRule(Format6, "GroupDeletionsKeepApprovals")
+	// ApprovalsFollowTheirApprovers moves an approval to the remaining path of its approver when a removal ends the stored one.
+	ApprovalsFollowTheirApprovers = newRule(Format6, "ApprovalsFollowTheirApprovers")
 	// DelegationsAreShortened shortens requested access that can be delegated, together with its delegations, instead of revoking it.
 	DelegationsAreShortened = newRule(Format6, "DelegationsAreShortened")
 )

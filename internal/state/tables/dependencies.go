@@ -22,6 +22,9 @@ import (
 // MaxShardLength bounds the revocations that derive from one removal.
 const MaxShardLength = 8192
 
+// MaxReplaceableShardLength bounds the requests for which one removal searches another path. Further ones get a fixed path.
+const MaxReplaceableShardLength = 1024
+
 // DependencyTarget is a group or, unless Member is empty, the direct memberships of a subject or a group's key in it.
 type DependencyTarget struct{ Group, Member string }
 
@@ -88,7 +91,11 @@ func (v *View) AddDependencies(shards DependencyShards, q entity.Request, path m
 
 // DropPendingDependencies undoes, in shards, AddDependencies for the pending request q and its stored path.
 func (t RequestTable) DropPendingDependencies(shards DependencyShards, q entity.Request) {
-	for _, hash := range t.view.loadTargets(shards, t.getStoredPath(q, 0)) {
+	t.dropDependencies(shards, q, t.getStoredPath(q, 0))
+}
+
+func (t RequestTable) dropDependencies(shards DependencyShards, q entity.Request, path model.Path) {
+	for _, hash := range t.view.loadTargets(shards, path) {
 		stored := shards[byte(hash)]
 		stored.Dependencies = slices.DeleteFunc(stored.Dependencies, func(d *wire.StoredDependencies_Dependency) bool {
 			return model.IDFromKey(d.GrantKey) == q.ID

@@ -66,12 +66,17 @@ func (t RequestTable) GetEligibility(q entity.Request) Eligibility {
 
 // getStoredPath ignores the removals from logIndex on.
 func (t RequestTable) getStoredPath(q entity.Request, logIndex uint64) model.Path {
+	return t.getPath(q.StoredGroup, q.Stored.PathKeys, logIndex)
+}
+
+// getPath is getStoredPath for the memberships with keys, which lead to group.
+func (t RequestTable) getPath(group string, keys [][]byte, logIndex uint64) model.Path {
 	isRemoved := func(removalIndex uint64) bool { return removalIndex != 0 && removalIndex < logIndex }
-	if q.StoredGroup != "" && isRemoved(t.view.Groups.GetGroup(q.StoredGroup).DeletedIndex) {
+	if group != "" && isRemoved(t.view.Groups.GetGroup(group).DeletedIndex) {
 		return model.Path{}
 	}
 	path := model.Path{ExpiresAt: entity.MaxGrantTime}
-	for _, key := range q.Stored.PathKeys {
+	for _, key := range keys {
 		membership, exists := t.view.Grants.FindMembership(entity.ParseOptionalID(key))
 		if !exists || isRemoved(t.view.Grants.GetRevokedIndex(membership.ID)) {
 			return model.Path{}

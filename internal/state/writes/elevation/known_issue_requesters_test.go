@@ -55,15 +55,3 @@ func expectWrongDecision(f *statetest.Fixture, subject, resource string, wrongRe
 		return nil
 	})
 }
-
-// An approval is void after its approver has changed teams twice, although it never left the group of approvers.
-func TestKnownIssueSecondChangeOfTeamVoidsAnApproval(t *testing.T) {
-	f, request := newApprovalByTeamMember(t, migration.LatestFormat)
-	for _, teams := range [][2]string{{"sre", "dba"}, {"dba", "sre"}} {
-		f.AdvanceTime(time.Second)
-		f.RunWrite("admin", membershipFormat, teams[0], "bob", 7200)
-		f.RunWrite("admin", `remove_member {group: %q subject: "bob"}`, teams[1])
-	}
-	f.ExpectWrite("carol", f.NewApproval(request), statetest.Succeeded)
-	expectWrongDecision(f, "dave", "orders", pb.Reason_NO_GRANT)
-}

@@ -120,7 +120,7 @@ func newApprovalByTeamMember(t *testing.T, format migration.Format) (*statetest.
 	f.RunWrite("admin", membershipFormat, "dba", "bob", 7200)
 	f.RunWrite("admin", membershipFormat, "engineers", "carol", 7200)
 	f.RunWrite("admin", `create_entitlement {entitlement {name: "orders" resource: "orders" actions: "read"
-		requesters {subjects: "dave"} approvers {stored_groups: "engineers"} required_approvals: 2}}`)
+		requesters {subjects: "dave"} approvers {stored_groups: "engineers"} required_approvals: 2 approval_timeout {seconds: 7200}}}`)
 	request := f.ExpectWrite("dave", f.NewRequest("orders"), statetest.Succeeded).Request
 	f.ExpectWrite("bob", f.NewApproval(request), statetest.Succeeded)
 	return f, request

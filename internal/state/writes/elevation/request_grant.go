@@ -12,9 +12,6 @@ import (
 	"polaris.example/grantd/internal/wire"
 )
 
-// maxReplaceableShardLength bounds the requests for which one removal searches another path. Further ones get a fixed path.
-const maxReplaceableShardLength = 1024
-
 // addPendingDependencies lets a removal find the pending request q, and replace its path.
 func addPendingDependencies(e *execution.Context, q entity.Request) {
 	if !q.Stored.HasReplaceablePath {
@@ -22,7 +19,7 @@ func addPendingDependencies(e *execution.Context, q entity.Request) {
 	}
 	eligibility, dependencies := e.Requests.GetEligibility(q), tables.DependencyShards{}
 	tables.SetEligibility(q, eligibility)
-	if e.CanAddDependencies(dependencies, eligibility.Path, maxReplaceableShardLength) {
+	if e.CanAddDependencies(dependencies, eligibility.Path, tables.MaxReplaceableShardLength) {
 		e.AddDependencies(dependencies, q, eligibility.Path)
 		e.Grants.PutDependencies(dependencies)
 	}
@@ -36,7 +33,7 @@ func grantRequest(e *execution.Context, q entity.Request, source entity.Entitlem
 	dependencies := tables.DependencyShards{}
 	if q.Stored.HasReplaceablePath {
 		e.Requests.DropPendingDependencies(dependencies, q)
-		q.Stored.HasReplaceablePath = isExtension || e.CanAddDependencies(dependencies, eligibility.Path, maxReplaceableShardLength)
+		q.Stored.HasReplaceablePath = isExtension || e.CanAddDependencies(dependencies, eligibility.Path, tables.MaxReplaceableShardLength)
 		tables.SetEligibility(q, eligibility)
 		if isExtension && !e.CanAddDependencies(dependencies, eligibility.Path, tables.MaxShardLength) {
 			expiresAt, eligibility = model.TimeFromProto(extended.ExpiresAt), tables.Eligibility{} // Its present dependencies end then.

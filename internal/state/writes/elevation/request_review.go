@@ -14,6 +14,7 @@ import (
 	"polaris.example/grantd/internal/state/keyspace"
 	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/removals"
+	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/state/validation"
 	"polaris.example/grantd/internal/wire"
 )
@@ -144,12 +145,24 @@ func (o approveRequestOperation) ExecuteWrite(e *execution.Context) *apierror.Er
 	recordIssuers(e, q)
 	e.GetPersonWriter().RecordTokenIDs(e.Caller)
 	e.Change.Kind = pb.Change_REQUEST_APPROVED
+	updateApproverDependencies(e, q, approver.Path, isLastApproval)
 	if isLastApproval {
 		e.Requests.RemoveFromListing(q, keyspace.PendingListing)
 		grantRequest(e, q, source)
 	}
 	finishRequestWrite(e, q)
 	return nil
+}
+
+// updateApproverDependencies follows the approval of q by the approver with path.
+func updateApproverDependencies(e *execution.Context, q entity.Request, path model.Path, isLastApproval bool) {
+	dependencies := tables.DependencyShards{}
+	if !isLastApproval {
+		e.Requests.AddApproverDependencies(dependencies, q, path)
+	} else if len(q.Approvals) > 1 {
+		e.Requests.DropApproverDependencies(dependencies, q)
+	}
+	e.Grants.PutDependencies(dependencies)
 }
 
 func checkApprovable(e *execution.Context, q entity.Request) *apierror.Error {

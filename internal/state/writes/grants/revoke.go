@@ -80,7 +80,11 @@ func RevokeDependents(e *execution.Context, target tables.DependencyTarget) {
 		dependent, isGrant := e.Grants.FindGrant(id)
 		if !isGrant {
 			if q, isPending := e.Requests.FindUndecidedRequest(id); isPending {
-				replacePath(e, shards, q) // Otherwise the request ends with its stored path.
+				hasMovedApproval := e.Requests.MoveApprovals(shards, q)
+				// Without a replacement, the request ends with its stored path.
+				if isReplaced := !e.Requests.IsPathUnaffected(q) && replacePath(e, shards, q); !isReplaced && hasMovedApproval {
+					e.Requests.PutRequest(q)
+				}
 			}
 			continue
 		}

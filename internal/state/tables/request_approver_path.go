@@ -1,0 +1,55 @@
+package tables
+
+import (
+	"math"
+
+	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/state/entity"
+	"polaris.example/grantd/internal/state/migration"
+)
+
+// A pending request also depends on the paths of its approvers. A removal thereby finds the approval while it can
+// still tell whether there is a gap, which a second removal or the purge of the membership would hide.
+
+// AddApproverDependencies lets a removal on path find the pending request q, unless shards are too full.
+func (t RequestTable) AddApproverDependencies(shards DependencyShards, q entity.Request, path model.Path) {
+	if t.view.HasRule(migration.ApprovalsFollowTheirApprovers) && t.view.CanAddDependencies(shards, path, MaxReplaceableShardLength) {
+		t.view.AddDependencies(shards, q, path)
+	}
+}
+
+// DropApproverDependencies undoes AddApproverDependencies for each approval of q. It can also drop those of the requester.
+func (t RequestTable) DropApproverDependencies(shards DependencyShards, q entity.Request) {
+	if t.view.HasRule(migration.ApprovalsFollowTheirApprovers) {
+		for _, stored := range q.Stored.Approvals {
+			t.dropDependencies(shards, q, t.getPath("", stored.PathKeys, 0))
+		}
+	}
+}
+
+// MoveApprovals gives the present path of its approver, in memory, to each approval of q whose stored path has ended without a gap.
+func (t RequestTable) MoveApprovals(shards DependencyShards, q entity.Request) (hasMoved bool) {
+	if !t.view.HasRule(migration.ApprovalsFollowTheirApprovers) {
+		return false
+	}
+	for _, approval := range q.Approvals {
+		stored := findStoredApproval(q, approval)
+		isValidBefore := func(logIndex uint64) bool {
+			return t.getPath(approval.StoredGroup, stored.PathKeys, logIndex).ExpiresAt > t.view.Summary.Floor
+		}
+		if approval.StoredGroup == "" || stored == nil || isValidBefore(math.MaxUint64) ||
+			!isValidBefore(t.view.Summary.Index) && t.hasApproverLeftGroup(approval, stored) {
+			continue
+		}
+		if present, isMember := t.view.Groups.FindPathAtFloor(approval.Subject, approval.StoredGroup); isMember {
+			stored.PathKeys, hasMoved = entity.EncodeIDs(present.Memberships), true
+			t.AddApproverDependencies(shards, q, present)
+		}
+	}
+	return hasMoved
+}
+
+// IsPathUnaffected reports whether a removal that has found the pending request q concerns only its approvers.
+func (t RequestTable) IsPathUnaffected(q entity.Request) bool {
+	return t.view.HasRule(migration.ApprovalsFollowTheirApprovers) && t.getStoredPath(q, math.MaxUint64).ExpiresAt > t.view.Summary.Floor
+}

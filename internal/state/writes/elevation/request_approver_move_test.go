@@ -1,0 +1,43 @@
+package elevation_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/base/testutil"
+	"polaris.example/grantd/internal/state/migration"
+	"polaris.example/grantd/internal/state/statetest"
+)
+
+// In each history, "+" adds the first approver to a team, "-" removes it, "x" deletes the team,
+// ">" moves it in one write, and "wait" outlasts the purge.
+func TestApprovalCountsWhileItsApproverStaysInTheGroup(t *testing.T) {
+	for history, isCounted := range map[string]bool{
+		">sre": true, "+sre -dba +dba -sre": true, "+sre -dba +dba xsre": true, "+sre -dba wait": true, "+sre -dba +dba -sre +sre -dba wait": true,
+		"-dba +sre +dba -sre": false, "+sre -dba -sre +dba": false, "+sre -dba -sre +dba +sre -dba": false, "+sre -dba -sre +sre wait": false,
+	} {
+		f, request := newApprovalByTeamMember(t, migration.LatestFormat)
+		for step := range strings.FieldsSeq(history) {
+			f.AdvanceTime(time.Second)
+			switch team := step[1:]; step[0] {
+			case '+':
+				f.RunWrite("admin", membershipFormat, team, "bob", 7200)
+			case '-':
+				f.RunWrite("admin", `remove_member {group: %q subject: "bob"}`, team)
+			case 'x':
+				f.RunWrite("admin", `delete_group {group: %q}`, team)
+			case '>':
+				f.RunWrite("admin", `atomic_write {writes {remove_member {group: "dba" subject: "bob"}}
+					writes {add_member {group: %q subject: "bob" ttl {seconds: 7200}}}}`, team)
+			default:
+				for range 80 {
+					f.AdvanceTime(time.Minute)
+				}
+			}
+		}
+		f.ExpectWrite("carol", f.NewApproval(request), statetest.Succeeded)
+		testutil.RequireEqual(t, "access after "+history, f.DecideCheck("dave", "orders").Reason == pb.Reason_ALLOWED, isCounted)
+	}
+}
