@@ -77,7 +77,7 @@ func (x *StoredPersonReference) GetSubject() string {
 }
 
 // StoredTokenIDs has the Caller.user_id_digests of the last token with which a subject requested or approved access,
-// or from format 6 made any successful write.
+// or from format 6 made any write.
 type StoredTokenIDs struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	UserIdDigests [][]byte               `protobuf:"bytes,1,rep,name=user_id_digests,json=userIdDigests,proto3" json:"user_id_digests,omitempty"`

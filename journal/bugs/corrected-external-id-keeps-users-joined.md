@@ -3,6 +3,7 @@
 - **Found by:** the manual had admitted it.
 - **Symptom:** the suspension of one suspended the other.
 - **Cause:** a person did not record why its users were joined.
-- **Fix:** with the rule `CorrectedExternalIDsSeparate`, a link marks its person, and a correction separates the users of an unmarked one that all had that ID. Still open: with a linked subject or an unconfirmed activation, the state does not show to which user each subject belongs, and a deleted user can be the same human's earlier account. A wrong guess would let someone approve their own request.
-- **Cost:** a person that had several subjects before format 6 counts as linked, so its users still need `person unlink`.
-- **Tests:** `TestCorrectedExternalIDSeparatesUsersThatNoAdminHasLinked`. `TestKnownIssueUsersWithALinkStayOnePersonAfterACorrectedExternalID` and `TestKnownIssueDeletedUserStaysInThePersonAfterACorrectedExternalID` are expected to fail.
+- **Fix:** with the rule `CorrectedExternalIDsSeparate`, a person stores the pairs of subjects that an admin has linked. A correction gives each side the subjects that links connect to it, and separates them if that divides all subjects. A deleted user is separated if the person had another user at its deletion. Otherwise it is the same human's earlier account.
+- **Not separated:** with an unconfirmed activation, a link to a subject that has left the person, or a link from before format 6, the state does not show to which user each subject belongs. A wrong guess would let someone approve their own request. The same holds for a linked user with another external ID, for which no fix was tried.
+- **Cost:** up to 16 stored links for a person.
+- **Tests:** `TestCorrectedExternalIDSeparatesUsersThatNoAdminHasLinked`, `TestCorrectedExternalIDSeparatesUsersWithTheirLinkedSubjects`, `TestLinksOutlastARenameAndAnEarlierCorrection`, `TestCorrectedExternalIDSeparatesADeletedUserThatExistedBesideIt`.

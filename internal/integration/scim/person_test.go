@@ -139,8 +139,8 @@ func TestSuspensionFollowsAnExternalIDUnlessItIsANickname(t *testing.T) {
 				f.deleteResource(path)
 			}
 			f.createResource("Users", userFormat, test.created, test.externalID)
-			// A deletion and a creation with one nickname in one domain can be a rename.
-			f.expectSuspension(test.created, test.isSamePerson || isDeleted && strings.HasSuffix(test.created, "@a.example"))
+			// A creation with a suspended user's nickname in its domain can be a rename, which deletes that user before or after.
+			f.expectSuspension(test.created, test.isSamePerson || strings.HasSuffix(test.created, "@a.example"))
 		}
 	}
 }

@@ -94,7 +94,8 @@ func (e *Context) RunOperation(op Operation, kind *writekind.Kind, requestHash [
 	describeRequest(e.Change, op)
 	if refusal := op.ExecuteWrite(e); refusal != nil {
 		e.Outcome, e.deferredEffects = NewFailedOutcome(refusal), nil
-	} else if !e.hasRecordedToken && len(e.Caller.GetUserIdDigests()) > 0 && e.HasRule(migration.EveryWriteRecordsTokenIDs) {
+	}
+	if !e.hasRecordedToken && len(e.Caller.GetUserIdDigests()) > 0 && e.HasRule(migration.EveryWriteRecordsTokenIDs) {
 		e.hasRecordedToken = true
 		e.GetPersonWriter().RecordTokenIDsWithinLimit(e.Caller)
 	}

@@ -22,9 +22,9 @@ var (
 	DormantMembersAreListed = newRule(Format6, "DormantMembersAreListed")
 	// ApprovalsNeedKnownHolders counts a certificate beside a sign-in in one request only once an admin has said who holds the certificate.
 	ApprovalsNeedKnownHolders = newRule(Format6, "ApprovalsNeedKnownHolders")
-	// EveryWriteRecordsTokenIDs records the IDs of a caller's token with any successful write, and not only a request or an approval.
+	// EveryWriteRecordsTokenIDs records the IDs of a caller's token with any executed write, and not only a request or an approval.
 	EveryWriteRecordsTokenIDs = newRule(Format6, "EveryWriteRecordsTokenIDs")
-	// SuspensionsFollowNicknames suspends a new user with the nickname and the domain of a deleted user that an admin has suspended.
+	// SuspensionsFollowNicknames suspends a new user with the nickname and the domain of another that an admin has suspended.
 	SuspensionsFollowNicknames = newRule(Format6, "SuspensionsFollowNicknames")
 	// CorrectedExternalIDsSeparate makes a user another person once it no longer has the external ID that alone joined it with others.
 	CorrectedExternalIDsSeparate = newRule(Format6, "CorrectedExternalIDsSeparate")

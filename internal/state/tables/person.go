@@ -25,7 +25,7 @@ import (
 //	D u person_id    empty: the person has an unconfirmed activation
 //	D k person_id    pb.Person: it was suspended when its last subject passed to another person
 //	D q person_id    wire.StoredPersonReference: the person is undecided
-//	D j person_id    wire.StoredPersonReference: from format 6, an admin may have linked two of its subjects
+//	D j person_id    wire.StoredSubjects: from format 6, the pairs of its subjects that an admin has linked
 //	D r subject      wire.StoredPersonReference: from format 6, the holder of that certificate has no sign-in
 const (
 	infixPerson              = 'o'

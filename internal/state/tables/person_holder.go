@@ -4,7 +4,6 @@ import (
 	"slices"
 	"strings"
 
-	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/state/entity"
 	"polaris.example/grantd/internal/state/migration"
@@ -12,23 +11,6 @@ import (
 )
 
 // Nothing in a certificate and a token shows whether one human holds both, so only an admin's statement tells them apart.
-
-// IsLinkedByAdmin reports whether an admin may have linked two subjects of person.
-// A link from before Format6 has no mark, so during the migration that holds for every person with several subjects.
-func (t PersonTable) IsLinkedByAdmin(person *pb.Person) bool {
-	if person.PersonId == "" || !t.view.HasRule(migration.CorrectedExternalIDsSeparate) {
-		return false
-	}
-	return t.view.Summary.IsPersonMigrationDue() && len(ListPersonSubjects(person)) > 1 ||
-		t.view.getValue(newProvisioningKey(infixLinkedPerson, person.PersonId), &wire.StoredPersonReference{})
-}
-
-// MarkLinkedByAdmin makes IsLinkedByAdmin true for person, if it has an ID.
-func (w PersonWriter) MarkLinkedByAdmin(person *pb.Person) {
-	if person.PersonId != "" && w.view.HasRule(migration.CorrectedExternalIDsSeparate) {
-		w.transaction.putValue(newProvisioningKey(infixLinkedPerson, person.PersonId), &wire.StoredPersonReference{PersonId: person.PersonId})
-	}
-}
 
 // HasNoSignIn reports whether an admin has stated that the holder of the certificates of subject has no sign-in.
 func (t PersonTable) HasNoSignIn(subject string) bool {

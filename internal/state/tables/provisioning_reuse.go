@@ -67,6 +67,9 @@ func (w DirectoryWriter) recordDeletion(user *pb.DirectoryEntry) {
 	if t.HasRule(migration.UsersShareExternalIDs) {
 		history := t.GetSubjectHistory(user.Target)
 		history.FormerExternalId = user.ExternalId
+		if people := t.GetPersonTable(); t.HasRule(migration.CorrectedExternalIDsSeparate) {
+			history.HadOtherUser = len(people.ListUsers(people.FindPerson(user.Target))) > 0
+		}
 		t.putValue(newProvisioningKey(infixSubjectHistory, user.Target), history)
 	}
 	w.RecordSuspendedUser(user.ExternalId, user.Target)
@@ -119,7 +122,7 @@ func (v *View) listSuspendedUserKeys(externalID, subject string) []string {
 	return v.listExternalIDKeys(externalID, subject)
 }
 
-// ListSuspendedNicknameSubjects returns the subjects of suspended, deleted users with the nickname and the domain of user.
+// ListSuspendedNicknameSubjects returns the subjects of suspended users, also deleted ones, with the nickname and the domain of user.
 func (t PersonTable) ListSuspendedNicknameSubjects(user *pb.DirectoryEntry) (subjects []string) {
 	key := entity.GetNicknameKey(user.ExternalId, user.Target)
 	if key == "" || !t.view.HasRule(migration.SuspensionsFollowNicknames) {
@@ -127,7 +130,7 @@ func (t PersonTable) ListSuspendedNicknameSubjects(user *pb.DirectoryEntry) (sub
 	}
 	for _, name := range t.view.listSuspendedUserKeys(user.ExternalId, user.Target) {
 		subject := t.view.getSuspendedUserSubject(name)
-		if subject != "" && t.FindUser(subject).Revision == 0 && entity.GetNicknameKey(t.view.findExternalID(subject), subject) == key {
+		if subject != "" && entity.GetNicknameKey(t.view.findExternalID(subject), subject) == key {
 			subjects = append(subjects, subject)
 		}
 	}

@@ -30,21 +30,3 @@ func TestKnownIssueSuspensionMissesATokenSubjectThatOnlyReads(t *testing.T) {
 	f.ExpectWrite("admin", f.NewSuspension("ann"), statetest.Succeeded)
 	expectKnownIssue(t, "the subject of the token keeps its grant", f.DecideCheck("new", "docs/a").Reason == pb.Reason_ALLOWED)
 }
-
-func TestKnownIssueUsersWithALinkStayOnePersonAfterACorrectedExternalID(t *testing.T) {
-	f := statetest.NewFixture(t)
-	putActiveUser(f, "u", "100001", "ann", 0)
-	putActiveUser(f, "v", "100001", "bob", 0)
-	f.RunWrite("admin", `link_subject {subject: "bob" other_subject: "user:bob"}`)
-	putActiveUser(f, "v", "100002", "bob", 1)
-	expectKnownIssue(t, "both users are still one person", getPerson(f, "ann").PersonId == getPerson(f, "bob").PersonId)
-}
-
-func TestKnownIssueDeletedUserStaysInThePersonAfterACorrectedExternalID(t *testing.T) {
-	f := statetest.NewFixture(t)
-	putActiveUser(f, "u", "100001", "ann", 0)
-	putActiveUser(f, "v", "100001", "bob", 0)
-	f.RunWrite("admin", deletionFormat, "u")
-	putActiveUser(f, "v", "100002", "bob", 1)
-	expectKnownIssue(t, "both users are still one person", getPerson(f, "ann").PersonId == getPerson(f, "bob").PersonId)
-}

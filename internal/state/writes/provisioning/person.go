@@ -107,11 +107,10 @@ func mergePeople(e *execution.Context, person, other *pb.Person) {
 	if e.GetPersonTable().IsUndecided(other) {
 		e.GetPersonWriter().MarkUndecided(person)
 	}
-	if e.GetPersonTable().IsLinkedByAdmin(other) {
-		e.GetPersonWriter().MarkLinkedByAdmin(person)
-	}
+	e.GetPersonWriter().AddLinks(person, e.GetPersonTable().ListLinks(other)...)
 	if other.PersonId != "" && other.PersonId != person.PersonId {
 		e.GetPersonWriter().PutPerson(&pb.Person{PersonId: other.PersonId})
+		e.GetPersonWriter().PutLinks(other, nil)
 	}
 }
 

@@ -60,10 +60,10 @@ func (o linkSubjectOperation) ExecuteWrite(e *execution.Context) *apierror.Error
 		return nil
 	}
 	person, other := people.FindPerson(o.Subject), people.FindPerson(o.OtherSubject)
-	subjects := tables.ListPersonSubjects(person)
+	subjects, link := tables.ListPersonSubjects(person), tables.Link{o.Subject, o.OtherSubject}
 	if people.GetNameKey(o.Subject) == people.GetNameKey(o.OtherSubject) ||
 		slices.ContainsFunc(tables.ListPersonSubjects(other), func(subject string) bool { return slices.Contains(subjects, subject) }) {
-		people.MarkLinkedByAdmin(person)
+		people.AddLinks(person, link)
 		e.HasNoEffect = true
 		return nil
 	}
@@ -89,7 +89,7 @@ func (o linkSubjectOperation) ExecuteWrite(e *execution.Context) *apierror.Error
 	recordLaterSubjects(e, people.ListUsers(otherHolder), tables.ListPersonSubjects(holder))
 	mergePeople(e, person, other)
 	putPerson(e, person, newPersonID(e))
-	people.MarkLinkedByAdmin(person)
+	people.AddLinks(person, link)
 	if isSuspendedByAdmin {
 		listNames(e, allSubjects).extendAdminSuspension(e)
 	}
@@ -133,6 +133,7 @@ func (o unlinkSubjectOperation) ExecuteWrite(e *execution.Context) *apierror.Err
 // separatePeople stores the results of splitPerson. The tokens that subject has presented no longer identify it.
 func separatePeople(e *execution.Context, separated, remainder *pb.Person, subject string) {
 	people := e.GetPersonWriter()
+	links := slices.Concat(people.ListLinks(separated), people.ListLinks(remainder))
 	for _, person := range []*pb.Person{separated, remainder} {
 		putPerson(e, person, newPersonID(e))
 		e.AdvancePosition()
@@ -144,6 +145,16 @@ func separatePeople(e *execution.Context, separated, remainder *pb.Person, subje
 			}))
 		}
 	}
+	splitLinks(e, links, separated, remainder)
 	people.DeleteTokenIDs(subject)
 	people.DeleteSharedTokenIDs(separated, remainder)
+}
+
+// splitLinks gives to each of two stored parts of a person those of its former links that name no subject of the other part.
+func splitLinks(e *execution.Context, links []tables.Link, first, second *pb.Person) {
+	for _, parts := range [][2]*pb.Person{{first, second}, {second, first}} {
+		e.GetPersonWriter().PutLinks(parts[0], slices.DeleteFunc(slices.Clone(links), func(link tables.Link) bool {
+			return len(tables.ListPersonSubjects(parts[0])) < 2 || hasSubject(e, parts[1], link[0]) || hasSubject(e, parts[1], link[1])
+		}))
+	}
 }

@@ -77,9 +77,7 @@ func (r personRepair) MigratePerson(person *pb.Person) {
 		person.DirectorySubjects = append(person.DirectorySubjects, user.Target)
 	}
 	putPerson(e, person, "")
-	if people.IsLinkedByAdmin(person) {
-		e.GetPersonWriter().MarkLinkedByAdmin(person)
-	}
+	e.GetPersonWriter().AddLinks(person, people.ListLinks(person)...)
 }
 
 func (r personRepair) canMerge(person, other *pb.Person) bool {

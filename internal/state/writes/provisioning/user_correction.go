@@ -1,16 +1,18 @@
 package provisioning
 
 import (
+	"maps"
 	"slices"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/state/entity"
 	"polaris.example/grantd/internal/state/execution"
 	"polaris.example/grantd/internal/state/migration"
+	"polaris.example/grantd/internal/state/tables"
 )
 
 // listSeparatedSubjects returns the subjects of the other users of p.person, if p.user gives up the external ID that they all have.
-// It returns none if an admin's link or an unconfirmed activation leaves open to which user a subject belongs.
+// It returns none if an admin has linked p.user to them, or if it is open to which user a subject belongs.
 func (p *userPlan) listSeparatedSubjects(e *execution.Context) []string {
 	people, formerKey := e.GetPersonTable(), entity.GetExternalIDKey(p.previous.ExternalId, p.previous.Target)
 	if !e.HasRule(migration.CorrectedExternalIDsSeparate) || formerKey == "" || p.changesPerson || p.uncertainty != noUncertainty ||
@@ -21,14 +23,54 @@ func (p *userPlan) listSeparatedSubjects(e *execution.Context) []string {
 	isUncertain := func(user *pb.DirectoryEntry) bool {
 		return people.IsUnconfirmed(user) || entity.GetExternalIDKey(user.ExternalId, user.Target) != formerKey
 	}
-	if len(users) < 2 || slices.ContainsFunc(users, isUncertain) ||
-		len(p.person.LinkedSubjects) > 0 || people.IsLinkedByAdmin(p.person) || people.IsUndecided(p.person) {
+	if slices.ContainsFunc(users, isUncertain) || people.IsUndecided(p.person) {
 		return nil
 	}
-	return slices.DeleteFunc(slices.Clone(p.person.DirectorySubjects), func(subject string) bool {
+	var own, others []string
+	for _, subject := range p.person.DirectorySubjects {
 		user := getUser(e, subject)
-		return user.EntryId == p.user.EntryId || user.Revision == 0 && e.GetSubjectHistory(subject).FormerEntryId == p.user.EntryId
-	})
+		if user.EntryId == p.user.EntryId || user.Revision == 0 && e.GetSubjectHistory(subject).FormerEntryId == p.user.EntryId {
+			own = append(own, subject)
+		} else {
+			others = append(others, subject)
+		}
+	}
+	if len(others) == 0 || len(users) < 2 && !areOfConcurrentUsers(e, others, formerKey) {
+		return nil
+	}
+	links := people.ListLinks(p.person)
+	if slices.ContainsFunc(links, func(link tables.Link) bool { return !hasSubject(e, p.person, link[0]) || !hasSubject(e, p.person, link[1]) }) {
+		return nil
+	}
+	own, others = followLinks(e, p.person, own, links), followLinks(e, p.person, others, links)
+	if !slices.Equal(slices.Sorted(slices.Values(slices.Concat(own, others))), entity.SortDistinct(tables.ListPersonSubjects(p.person))) {
+		return nil
+	}
+	return others
+}
+
+// areOfConcurrentUsers reports whether each of subjects is from a user with externalIDKey that was deleted while its person had another.
+// Any other deleted user is an earlier account of the same holder.
+func areOfConcurrentUsers(e *execution.Context, subjects []string, externalIDKey string) bool {
+	isConcurrent := map[string]bool{}
+	for _, subject := range subjects {
+		history := e.GetSubjectHistory(subject)
+		isConcurrent[history.FormerEntryId] = isConcurrent[history.FormerEntryId] ||
+			history.HadOtherUser && entity.GetExternalIDKey(history.FormerExternalId, subject) == externalIDKey
+	}
+	return !slices.Contains(slices.Collect(maps.Values(isConcurrent)), false)
+}
+
+// followLinks returns the subjects of person that are among subjects, or that a chain of links connects to one of them.
+func followLinks(e *execution.Context, person *pb.Person, subjects []string, links []tables.Link) []string {
+	for {
+		reached, _ := splitPerson(e, person, subjects)
+		index := slices.IndexFunc(links, func(link tables.Link) bool { return hasSubject(e, reached, link[0]) != hasSubject(e, reached, link[1]) })
+		if index < 0 {
+			return tables.ListPersonSubjects(reached)
+		}
+		subjects, links = slices.Concat(subjects, links[index][:]), slices.Delete(slices.Clone(links), index, index+1)
+	}
 }
 
 // separateCorrectedUser follows storePerson. It ends no suspension, and the token IDs of the users can still join them.
@@ -37,12 +79,16 @@ func (p *userPlan) separateCorrectedUser(e *execution.Context) {
 	if len(p.separatedSubjects) == 0 {
 		return
 	}
+	people := e.GetPersonWriter()
+	links := people.ListLinks(p.person)
 	others, own := splitPerson(e, p.person, p.separatedSubjects)
 	others.PersonId, own.PersonId = own.PersonId, ""
 	e.AdvancePosition()
 	putPerson(e, own, newPersonID(e))
 	putPerson(e, others, "")
-	for _, subject := range own.DirectorySubjects {
+	splitLinks(e, links, own, others)
+	people.PutExternalID(p.previous, others.PersonId)
+	for _, subject := range tables.ListPersonSubjects(own) {
 		if !e.GetSuspension(subject).ByProvisioner {
 			refuseOwnUserIDs(e, own, subject)
 		}

@@ -1,6 +1,8 @@
 package provisioning_test
 
 import (
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -8,6 +10,7 @@ import (
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/statetest"
+	"polaris.example/grantd/internal/state/tables"
 )
 
 func TestSuspensionCoversATokenSubjectThatHasWritten(t *testing.T) {
@@ -24,7 +27,7 @@ func TestSuspensionCoversATokenSubjectThatHasWritten(t *testing.T) {
 // In each order, "s" suspends the first user, "d" deletes it, "r" reinstates it, and "6" upgrades.
 func TestRecreatedUserWithANicknameKeepsItsSuspension(t *testing.T) {
 	for order, isInherited := range map[string]bool{
-		"6sd": true, "6ds": true, "s6d": true, "sd6": true, "sd": false, "6d": false, "6s": false, "6sdr": false,
+		"6sd": true, "6ds": true, "s6": true, "s6d": true, "sd6": true, "sd": false, "6d": false, "6s": true, "6sdr": false,
 	} {
 		for name, isSameDomain := range map[string]bool{"ann.lee@example.com": true, "lee@example.com": true, "ann@example.org": false} {
 			t.Run(order+"/"+name, func(t *testing.T) {
@@ -44,7 +47,7 @@ func TestRecreatedUserWithANicknameKeepsItsSuspension(t *testing.T) {
 				testutil.RequireEqual(t, "suspension", f.Machine.GetSummary().Access.IsSuspended(name), isInherited && isSameDomain)
 				if isInherited && isSameDomain {
 					f.ExpectWrite("admin", f.NewReinstatement(name), statetest.Succeeded)
-					testutil.RequireEqual(t, "suspension of the deleted user", f.Machine.GetSummary().Access.IsSuspended("ann@example.com"), true)
+					testutil.RequireEqual(t, "suspension of the first user", f.Machine.GetSummary().Access.IsSuspended("ann@example.com"), true)
 				}
 			})
 		}
@@ -140,4 +143,79 @@ func TestSuspensionRefusesOnlyTheCorrectedExternalID(t *testing.T) {
 		f.ExpectWriteBy(newTokenCaller("ann", oktaID), f.NewRequest("db"), statetest.Succeeded)
 		f.ExpectWriteBy(newTokenCaller("new", correctedID), f.NewRequest("db"), apierror.Unauthenticated)
 	}
+}
+
+func TestCorrectedExternalIDSeparatesUsersWithTheirLinkedSubjects(t *testing.T) {
+	// Each step links two subjects, or unlinks one. expected has the subjects of the corrected user's person.
+	for _, test := range []struct{ steps, expected string }{
+		{"bob=bob-key ann=ann-key", "bob bob-key"},
+		{"laptop=bob-key bob-key=bob ann-key=ann", "bob bob-key laptop"},
+		{"bob=bob-key bob-key=ann", "ann bob bob-key"},
+		{"bob=bob-key bob-key=ann bob-key", "bob"},
+		{"bob=bob-key bob-key=laptop bob-key", "ann bob laptop"},
+	} {
+		f := statetest.NewFixture(t)
+		putActiveUser(f, "u", "100001", "ann", 0)
+		putActiveUser(f, "v", "100001", "bob", 0)
+		for step := range strings.FieldsSeq(test.steps) {
+			if subject, other, isLink := strings.Cut(step, "="); isLink {
+				f.RunWrite("admin", `link_subject {subject: %q other_subject: %q}`, subject, other)
+			} else {
+				f.RunWrite("admin", `unlink_subject {subject: %q}`, subject)
+			}
+		}
+		putActiveUser(f, "v", "100002", "bob", 1)
+		subjects := slices.Sorted(slices.Values(tables.ListPersonSubjects(getPerson(f, "bob"))))
+		testutil.RequireEqual(t, "the subjects after "+test.steps, strings.Join(subjects, " "), test.expected)
+	}
+}
+
+func TestLinksOutlastARenameAndAnEarlierCorrection(t *testing.T) {
+	f := statetest.NewFixture(t)
+	putActiveUser(f, "u", "100001", "ann", 0)
+	putActiveUser(f, "v", "100001", "robert", 0)
+	f.RunWrite("admin", `link_subject {subject: "robert" other_subject: "bob-key"}`)
+	putActiveUser(f, "v", "100001", "bob", 1)
+	putActiveUser(f, "w", "100002", "carol", 0)
+	putActiveUser(f, "v", "100002", "bob", 2)
+	putActiveUser(f, "v", "100003", "bob", 3)
+	for _, subject := range []string{"ann", "bob-key", "carol"} {
+		f.IssueGrant(subject, time.Hour)
+	}
+	f.ExpectWrite("admin", f.NewSuspension("bob"), statetest.Succeeded)
+	for subject, expected := range map[string]bool{"ann": true, "bob-key": false, "carol": true} {
+		expectAccess(f, subject, expected)
+	}
+}
+
+// A user that was created after the deletion of the other is the same person's new account.
+func TestCorrectedExternalIDSeparatesADeletedUserThatExistedBesideIt(t *testing.T) {
+	for _, isCreatedFirst := range []bool{false, true} {
+		f := statetest.NewFixture(t)
+		putActiveUser(f, "u", "100001", "ann", 0)
+		if isCreatedFirst {
+			putActiveUser(f, "v", "100001", "bob", 0)
+		}
+		f.RunWrite("admin", deletionFormat, "u")
+		if !isCreatedFirst {
+			putActiveUser(f, "v", "100001", "bob", 0)
+		}
+		putActiveUser(f, "v", "100002", "bob", 1)
+		f.IssueGrant("bob", time.Hour)
+		f.ExpectWrite("admin", f.NewSuspension("ann"), statetest.Succeeded)
+		expectAccess(f, "bob", isCreatedFirst)
+		if isCreatedFirst {
+			putActiveUser(f, "w", "100001", "anne", 0)
+			testutil.RequireEqual(t, "the person of the deleted user's ID", getPerson(f, "anne").PersonId, getPerson(f, "ann").PersonId)
+		}
+	}
+}
+
+func TestSuspensionCoversATokenSubjectWhoseWriteWasRefused(t *testing.T) {
+	f := statetest.NewFixture(t)
+	putActiveUser(f, "u", oktaID, "ann", 0)
+	f.IssueGrant("new", time.Hour)
+	f.ExpectWriteBy(newTokenCaller("new", oktaID), f.NewRevokeSubject("other"), apierror.PermissionDenied)
+	f.ExpectWrite("admin", f.NewSuspension("ann"), statetest.Succeeded)
+	expectAccess(f, "new", false)
 }

@@ -211,7 +211,8 @@ func (p *userPlan) listSubjectsOfExternalID(e *execution.Context) []string {
 		return e.HasRule(migration.PeopleHaveIDs) && !entity.IdentifiesOnePerson(externalID, p.user.Target, subject)
 	})
 	if p.previous.Revision == 0 {
-		// A provider can rename a user by a deletion and a creation. A nickname joins nobody, so a stranger is reinstated alone.
+		// A provider can rename a user by a deletion and a creation, in either order.
+		// A nickname joins nobody, so a stranger is reinstated alone.
 		subjects = append(subjects, e.GetPersonTable().ListSuspendedNicknameSubjects(p.user)...)
 	}
 	return append(subjects, e.GetPersonTable().ListTokenSubjects(p.user)...)
