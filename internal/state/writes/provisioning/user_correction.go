@@ -39,7 +39,9 @@ func (p *userPlan) listSeparatedSubjects(e *execution.Context) []string {
 		return nil
 	}
 	links := people.ListLinks(p.person)
-	if slices.ContainsFunc(links, func(link tables.Link) bool { return !hasSubject(e, p.person, link[0]) || !hasSubject(e, p.person, link[1]) }) {
+	if slices.ContainsFunc(links, func(link tables.Link) bool {
+		return !hasSubject(e, p.person, link[0]) || !hasSubject(e, p.person, link[1])
+	}) {
 		return nil
 	}
 	own, others = followLinks(e, p.person, own, links), followLinks(e, p.person, others, links)
