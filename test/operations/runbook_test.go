@@ -11,7 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/config"
 	"polaris.example/grantd/internal/dev/devcluster"
 	"polaris.example/grantd/internal/replica/witness"
@@ -34,14 +33,9 @@ func newRunbook(t *testing.T) *runbook {
 	harness.RequireAvailableDisk(t)
 	root, err := filepath.Abs(repositoryRoot)
 	harness.RequireNoError(t, err)
-	r := &runbook{T: t, root: root, directory: t.TempDir(), blocksByHeading: map[string][]string{}, unusedHeadings: map[string]bool{}}
-	var heading string
-	for _, match := range runbookElementPattern.FindAllStringSubmatch(testutil.ReadFile(t, filepath.Join(root, "docs/runbook.md")), -1) {
-		if match[1] != "" {
-			heading = match[1]
-		} else {
-			r.blocksByHeading[heading], r.unusedHeadings[heading] = append(r.blocksByHeading[heading], match[2]), true
-		}
+	r := &runbook{T: t, root: root, directory: t.TempDir(), blocksByHeading: readRunbookBlocks(t), unusedHeadings: map[string]bool{}}
+	for heading := range r.blocksByHeading {
+		r.unusedHeadings[heading] = true
 	}
 	runScript(t, root, `for version in old new; do
 		go build -ldflags "-X polaris.example/grantd/internal/base/version.release=$version" -o "$OUTPUT/grantd-$version" ./cmd/grantd

@@ -1,0 +1,57 @@
+//go:build integration
+
+package operations
+
+import (
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"polaris.example/grantd/internal/base/testutil"
+)
+
+// An operator's shell continues after a command has failed. The stand-in for grantd refuses the command in $REFUSED.
+const refusingShell = `
+	grantd() {
+		if [ "$2" = "$REFUSED" ]; then return 1; fi
+		if [ "$2" = create-offline ]; then [ -e data/LOCK ] && touch "$3"; fi &&
+		if [ "$2" = restore ]; then [ -e "$3" ] && mkdir data && touch data/LOCK; fi
+	}
+	runuser() { "${@:4}"; }
+	systemctl() { if [ "$1" = start ]; then mkdir -p data; touch data/LOCK started; fi; }
+	timeout() { :; }
+`
+
+func TestRefusedRunbookBlockLosesNothingAndCanBeRepeated(t *testing.T) {
+	blocksByHeading := readRunbookBlocks(t)
+	for _, test := range []struct{ heading, refusedCommand, afterRefusal, afterRepetition string }{
+		{"Apply the archived log", "apply-log", "! -e started", "-e started"},
+		{"Restore each voter", "restore", "! -e started", "-e started -a -e data-before-id/audit.archive/segment"},
+		{"Lower the floor", "create-offline", "! -e started", "-e started -a -e data/audit.archive/segment"},
+		{"Lower the floor", "restore", "! -e started", "-e started -a -e data/audit.archive/segment"},
+		{"Resume service", "accept-grants", "-e recovery.key", "! -e recovery.key"},
+	} {
+		t.Run(test.heading+" "+test.refusedCommand, func(t *testing.T) {
+			runScript(t, t.TempDir(), `mkdir -p data/audit.archive; echo id > cluster-id
+				touch data/LOCK data/audit.archive/segment grantd.backup last-correct-time recovery.key
+				REFUSED=$COMMAND bash -c "$BLOCK" || true
+				[ `+test.afterRefusal+` ] || { find; exit 1; }
+				REFUSED= bash -c "$BLOCK"
+				[ `+test.afterRepetition+` ] || { find; exit 1; }`,
+				"COMMAND="+test.refusedCommand, "BLOCK="+refusingShell+strings.Join(blocksByHeading[test.heading], ""))
+		})
+	}
+}
+
+func readRunbookBlocks(t *testing.T) (blocksByHeading map[string][]string) {
+	blocksByHeading = map[string][]string{}
+	var heading string
+	for _, match := range runbookElementPattern.FindAllStringSubmatch(testutil.ReadFile(t, filepath.Join(repositoryRoot, "docs/runbook.md")), -1) {
+		if match[1] != "" {
+			heading = match[1]
+		} else {
+			blocksByHeading[heading] = append(blocksByHeading[heading], match[2])
+		}
+	}
+	return blocksByHeading
+}
