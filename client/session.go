@@ -39,6 +39,21 @@ type session struct {
 	sessionState
 }
 
+// sessionContext is the context of a session for its caller.
+type sessionContext struct {
+	context.Context
+	monitor *sessionMonitor
+}
+
+// Err first ends the sessions that are due, because the caller can run before the monitor's timer after a stall of the process.
+// Done must not do so: the cancellation of a nested session calls it with the monitor's mutex.
+func (c sessionContext) Err() error {
+	if c.Context.Err() == nil && readClock() >= time.Duration(c.monitor.dueAt.Load()) {
+		c.monitor.advanceTime()
+	}
+	return c.Context.Err()
+}
+
 // StartSession checks query. If the check allows, it returns a child of ctx that is canceled
 // once a check would no longer allow:
 //
@@ -66,7 +81,7 @@ func (c *Client) StartSession(ctx context.Context, query Query) (session context
 	if cause := context.Cause(s.ctx); ctx.Err() == nil && cause != nil && !errors.Is(cause, ErrDenied) {
 		return nil, nil, cause
 	}
-	return s.ctx, func() { s.cancel(nil) }, nil
+	return sessionContext{s.ctx, c.sessions}, func() { s.cancel(nil) }, nil
 }
 
 // ContinueSession is [Client.StartSession] for a caller that has made the first check itself.
@@ -91,12 +106,12 @@ func (c *Client) ContinueSession(
 		c.registerSession(s, decision, checkedAt, minRegistrationLead)
 	default:
 		timer := time.AfterFunc(registrationDelay, func() { c.sessions.addSession(s, decision, checkedAt) })
-		return s.ctx, func() {
+		return sessionContext{s.ctx, c.sessions}, func() {
 			timer.Stop()
 			s.cancel(nil)
 		}
 	}
-	return s.ctx, func() { s.cancel(nil) }
+	return sessionContext{s.ctx, c.sessions}, func() { s.cancel(nil) }
 }
 
 func newSession(ctx context.Context, query Query) *session {

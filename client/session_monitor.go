@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -16,6 +17,9 @@ type sessionMonitor struct {
 	changes chan struct{}
 	// explanationSlots has an element for each call of Explain in progress.
 	explanationSlots chan struct{}
+
+	// dueAt is no later than the next end or poll of a session in the table.
+	dueAt atomic.Int64
 
 	resultMutex sync.Mutex
 	results     []pollResult
@@ -34,6 +38,7 @@ func newSessionMonitor(c *Client) *sessionMonitor {
 		client: c, changes: make(chan struct{}, 1), table: newSessionTable(c.config.SessionGracePeriod, c.config.SessionExpiryMargin),
 		explanationSlots: make(chan struct{}, maxExplainedCount),
 	}
+	m.dueAt.Store(int64(maxClockTime))
 	context.AfterFunc(c.lifetime, m.advanceTime)
 	return m
 }
@@ -67,6 +72,11 @@ func (m *sessionMonitor) updateTable(update func(now time.Duration)) {
 		s.unregister()
 		s.cancel(s.cause)
 	}
+	dueAt := maxClockTime
+	if len(m.table.byWake) > 0 {
+		dueAt = m.table.byWake[0].wakeAt
+	}
+	m.dueAt.Store(int64(dueAt))
 	m.mutex.Unlock()
 	for _, s := range effects.evaluated {
 		sendSignal(s.evaluations)

@@ -46,6 +46,12 @@ func (t *sessionTable) startPoll(s *session, now time.Duration) {
 	t.scheduleSession(s)
 }
 
+func (t *sessionTable) startExplanation(s *session) {
+	if !s.isExplaining {
+		s.isExplaining, t.effects.explained = true, append(t.effects.explained, s)
+	}
+}
+
 // pollResult is the answer to a check or a call of Explain that was sent at sentAt.
 type pollResult struct {
 	session *session
@@ -60,7 +66,8 @@ type pollResult struct {
 func findSessionExpiry(response *pb.ExplainResponse) (decision Decision, isFinal bool) {
 	decision, isFinal = findLatestAllow(response)
 	if end := response.GetSessionExpiresAt(); end != nil {
-		decision.ExpiresAt = end.AsTime()
+		// A check denies at a boundary within continuous access, which a session crosses.
+		decision.ExpiresAt, decision.Allowed = end.AsTime(), decision.Allowed || end.AsTime().After(decision.Latest)
 		return decision, true
 	}
 	// A replica before version 0.6.0 omits session_expires_at, and its continues_until ends at a boundary without an overlap.
@@ -118,10 +125,12 @@ func (s *session) hasAccessAfter(instant time.Time) bool {
 
 // applyRuleDenial repeats a check that a deny rule has denied, because that is also the answer while the decision interval contains
 // the boundary between two excepted memberships. The session ends at a denial after that interval, or after minPollInterval.
+// A wider interval needs Explain, which shows whether the access is continuous.
 func (t *sessionTable) applyRuleDenial(result *pollResult, now time.Duration) {
 	s, denial := result.session, result.decision
 	if s.ruleDeniedAt <= max(t.getConfirmedTime(s), s.polledAt) {
 		s.ruleDeniedAt, s.ruleDenialLatest = now, denial.Latest
+		t.startExplanation(s)
 	}
 	overlap, deadline := s.ruleDenialLatest.Sub(denial.Earliest), s.ruleDeniedAt+minPollInterval
 	if overlap < 0 || result.sentAt >= deadline {
@@ -150,8 +159,8 @@ func (t *sessionTable) applyAllow(result *pollResult, now time.Duration) {
 	}
 	s.confirmedAt = max(s.confirmedAt, confirmedAt)
 	endsSoon := allowEnd < now+explanationLead
-	if endsSoon && !result.isExplanation && !s.isExplaining {
-		s.isExplaining, t.effects.explained = true, append(t.effects.explained, s)
+	if endsSoon && !result.isExplanation {
+		t.startExplanation(s)
 	}
 	if s.isExplaining {
 		t.scheduleSession(s)

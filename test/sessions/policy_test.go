@@ -34,9 +34,18 @@ func TestDenyRuleEndsASessionLater(t *testing.T) {
 		},
 		"scheduled start": func(f *fixture) {
 			f.grantAccess(time.Hour)
-			session, rule := f.startSession(f.newClient(f.credentials), f.query), newRule(f)
-			rule.NotBefore = timestamppb.New(time.Now().Add(settleDuration + 2*time.Second))
-			f.requireResult(f.admin.PutDenyRule(f.t.Context(), rule))
+			sdk, rule := f.newClient(f.credentials), newRule(f)
+			var session context.Context
+			// The assertions need a put that is acknowledged well before its rule starts, which a busy test machine can prevent.
+			for lead := settleDuration + 2*time.Second; time.Until(rule.NotBefore.AsTime()) < settleDuration+1500*time.Millisecond; lead *= 2 {
+				if session != nil {
+					f.query.Resource += "-again"
+					f.grantAccess(time.Hour)
+				}
+				session, rule = f.startSession(sdk, f.query), newRule(f)
+				rule.NotBefore = timestamppb.New(time.Now().Add(lead))
+				f.requireResult(f.admin.PutDenyRule(f.t.Context(), rule))
+			}
 			f.requireOpen(session, settleDuration)
 			time.Sleep(time.Until(rule.NotBefore.AsTime()))
 			if session.Err() == nil {
