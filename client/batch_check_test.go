@@ -36,7 +36,7 @@ func (r *fakeReplica) Explain(ctx context.Context, check *pb.CheckRequest) (*pb.
 		if last > oldest && !access.hasNoOverlap.Load() {
 			response.ContinuesUntil = timestamppb.New(time.Unix(0, last))
 		}
-		if decision.GetAllowed() && r.sessions.access.Load() != nil {
+		if (decision.GetAllowed() || access.isAtExemptionBoundary.Load()) && r.sessions.access.Load() != nil {
 			response.SessionExpiresAt = timestamppb.New(time.Unix(0, last))
 		}
 	}

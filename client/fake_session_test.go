@@ -25,6 +25,8 @@ type fakeAccess struct {
 	isUncertain atomic.Bool
 	// isDeniedByRule makes checks answer as they do under a deny rule, and at the boundary between two memberships that it excepts.
 	isDeniedByRule atomic.Bool
+	// isAtExemptionBoundary tells Explain that isDeniedByRule is due to such a boundary.
+	isAtExemptionBoundary atomic.Bool
 	// hasNoOverlap makes each grant start exactly when the previous one ends.
 	hasNoOverlap atomic.Bool
 }

@@ -23,21 +23,3 @@ func TestKnownIssueNewSessionMissesALongerGrantWhileNoReplicaAnswers(t *testing.
 	})
 	testutil.ExpectFailure(t, client.ReasonDecisionPending, func() error { return cause })
 }
-
-// Checks deny for as long as their interval contains the boundary between two memberships that a deny rule excepts.
-func TestKnownIssueWideIntervalEndsAPolledSessionBetweenTwoExemptions(t *testing.T) {
-	const width = time.Second
-	var cause error
-	runSessionTest(t, func(f *sessionFixture) {
-		f.intervalWidth.Store(int64(width))
-		session := f.startSession()
-		f.sleepUntil(time.Second)
-		f.delayStreams(time.Minute)
-		f.isDeniedByRule.Store(true)
-		f.sleepUntil(time.Second + width)
-		f.isDeniedByRule.Store(false)
-		f.sleepUntil(2 * gracePeriod)
-		cause = context.Cause(session)
-	})
-	testutil.ExpectFailure(t, "DENIED_BY_RULE", func() error { return cause })
-}

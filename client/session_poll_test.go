@@ -215,3 +215,22 @@ func TestSessionStreamLeavesASilentReplicaWithinASecond(t *testing.T) {
 			testutil.RequireEqual(f, "registration count", f.b1.sessions.registrationCount.Load(), 1)
 		})
 }
+
+// Checks deny for as long as their interval contains the boundary between two memberships that a deny rule excepts.
+func TestWideIntervalEndsNoPolledSessionBetweenTwoExemptions(t *testing.T) {
+	const width = time.Second
+	var cause error
+	runSessionTest(t, func(f *sessionFixture) {
+		f.intervalWidth.Store(int64(width))
+		session := f.startSession()
+		f.sleepUntil(time.Second)
+		f.delayStreams(time.Minute)
+		f.isAtExemptionBoundary.Store(true)
+		f.isDeniedByRule.Store(true)
+		f.sleepUntil(time.Second + width)
+		f.isDeniedByRule.Store(false)
+		f.sleepUntil(2 * gracePeriod)
+		cause = context.Cause(session)
+	})
+	testutil.RequireNoError(t, cause)
+}

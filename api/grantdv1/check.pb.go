@@ -756,6 +756,7 @@ type ExplainResponse struct {
 	DenyRules []*ExplainedDenyRule `protobuf:"bytes,5,rep,name=deny_rules,json=denyRules,proto3" json:"deny_rules,omitempty"`
 	// Set for an allow: when a session would expire. Unlike continues_until, it includes a grant or
 	// membership that starts exactly when the previous one ends, although a check at that boundary denies.
+	// It is also set for DENIED_BY_RULE at such a boundary between two memberships that the rule excepts.
 	SessionExpiresAt *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=session_expires_at,json=sessionExpiresAt,proto3" json:"session_expires_at,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
