@@ -152,7 +152,7 @@ func RunCheckProcess(ctx context.Context, input io.Reader, logOutput io.Writer) 
 	if err != nil {
 		return err
 	}
-	startVerifiers(ctx, verifiers, settings.DataDirectory, &options)
+	startVerifiers(ctx, verifiers, settings.DataDirectory, nil, &options)
 	checkServer, err := server.NewCheckServer(process.Backend, options)
 	if err != nil {
 		return err

@@ -40,7 +40,7 @@ func newServerWithConsole(
 			return nil, err
 		}
 	}
-	startVerifiers(ctx, verifiers, settings.DataDirectory, &options)
+	startVerifiers(ctx, verifiers, settings.DataDirectory, replica.GetTimeBounds, &options)
 	api, err := server.NewForReplica(replica, options)
 	if err != nil {
 		return nil, err

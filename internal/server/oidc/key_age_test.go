@@ -1,6 +1,8 @@
 package oidc
 
 import (
+	"cmp"
+	"context"
 	"log/slog"
 	"os"
 	"strings"
@@ -9,6 +11,7 @@ import (
 
 	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/config"
+	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
 )
 
@@ -16,7 +19,7 @@ import (
 func (f *fixture) restartVerifier(directory string) {
 	verifier, err := NewVerifier(f.verifier.settings, slog.New(slog.DiscardHandler))
 	testutil.RequireNoError(f.t, err)
-	verifier.UseKeyCache(directory)
+	verifier.UseKeyCache(directory, func() model.TimeBounds { return model.TimeBounds{} })
 	f.verifier = verifier
 }
 
@@ -73,4 +76,50 @@ func TestRefreshThatBeganBeforeATokenDoesNotRefuseIt(t *testing.T) {
 		v.refreshKeys(t.Context())
 	}()
 	f.expectReason(f.signToken(rotatedKey, nil), "", "")
+}
+
+func TestKeysSurviveARebootOnceTheClusterBoundsTheirAge(t *testing.T) {
+	t.Parallel()
+	key, directory, savedAt := newKey(), t.TempDir(), model.NewTime(time.Now())
+	f := newFixture(t, key, "")
+	token := f.signToken(key, nil)
+	bounds := model.TimeBounds{Interval: model.Interval{Earliest: savedAt, Latest: savedAt}, IsConfirmed: true}
+	getBounds := func() model.TimeBounds { return bounds }
+	startVerifier := func(getBounds func() model.TimeBounds) {
+		f.restartVerifier(t.TempDir())
+		f.verifier.UseKeyCache(directory, getBounds)
+	}
+	expectReason := func(expected string) {
+		t.Helper()
+		f.verifier.refreshKeys(t.Context())
+		// A refused call must not wait for a refresh, because none runs.
+		ctx, cancel := context.WithCancel(t.Context())
+		cancel()
+		_, failure := f.verifier.VerifyToken(ctx, token)
+		testutil.RequireEqual(t, "the reason", cmp.Or(failure, &apierror.Error{}).Reason, expected)
+	}
+	startVerifier(getBounds)
+	expectReason("")
+	fromAnotherBoot := strings.Replace(testutil.ReadFile(t, f.verifier.cachePath), `"boot_id":"`, `"boot_id":"0`, 1)
+	testutil.RequireNoError(t, os.WriteFile(f.verifier.cachePath, []byte(fromAnotherBoot), 0o600))
+	f.publishedKey.Store(nil)
+
+	startVerifier(nil)
+	checkProcess := f.verifier
+	expectReason(apierror.IdentityProviderUnavailable)
+	bounds.IsConfirmed = false
+	startVerifier(getBounds)
+	expectReason(apierror.IdentityProviderUnavailable)
+	bounds.IsConfirmed = true
+	for _, elapsed := range []time.Duration{config.DefaultMaxKeyAge, -time.Hour} {
+		bounds.Latest = savedAt.Add(elapsed)
+		expectReason(apierror.IdentityProviderUnavailable)
+	}
+	bounds.Latest = savedAt.Add(time.Minute)
+	expectReason("")
+	f.verifier = checkProcess
+	expectReason("")
+	if age := time.Since(checkProcess.latest.Load().fetchedAt); age < time.Minute {
+		t.Errorf("the age of the keys is %s, expected at least 1m", age)
+	}
 }

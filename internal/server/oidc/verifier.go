@@ -44,6 +44,8 @@ type Verifier struct {
 	maxKeyAge  time.Duration
 	// cachePath is empty unless UseKeyCache was called.
 	cachePath, cacheFileName string
+	// getTimeBounds is nil unless the Verifier writes the cache.
+	getTimeBounds func() model.TimeBounds
 	// fetchDocuments returns the provider's endpoints and its key document.
 	fetchDocuments func(context.Context) (*Provider, []byte, error)
 	mapClaims      claimMapper
@@ -126,9 +128,11 @@ func (v *Verifier) refreshKeys(ctx context.Context) bool {
 	} else if err == nil && (previous.isFailed || next.keys != previous.keys) {
 		v.logger.Info("loaded the identity provider's keys", "issuer", v.settings.Issuer, "key_count", len(next.keys.keyIDs))
 	}
+	// After a reboot, the age of the saved keys is known only once the replica has time bounds. It then saves them for its check process.
+	hasLoaded := err != nil && next.keys == nil && v.cachePath != "" && v.loadKeys(next) == nil
 	v.latest.Store(next)
 	close(previous.replaced)
-	if err == nil && v.cachePath != "" {
+	if (err == nil || hasLoaded) && v.cachePath != "" && v.getTimeBounds != nil {
 		if err := v.saveKeys(next); err != nil {
 			v.logger.Warn("cannot save the identity provider's keys", "error", err)
 		}
