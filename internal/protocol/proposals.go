@@ -1,8 +1,10 @@
 package protocol
 
 import (
+	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/protocol/clock"
 	"polaris.example/grantd/internal/protocol/exchange"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -25,6 +27,7 @@ func (l *leadership) handleProposal(from exchange.Identity, proposal *wire.Propo
 		return
 	}
 	l.sequencer.SetNextRounds(l.requestEvidence(proposal))
+	proposal.LatestArrivalUnixNanos = int64(l.getLatestArrivalTime())
 	if !l.sequencer.AdmitProposal(proposal) {
 		refusal := &wire.ProposalRefusal{OriginIncarnation: proposal.OriginIncarnation, RequestId: proposal.RequestId}
 		l.member.sendTo(from.Node, from.RaftID, &wire.Envelope{Body: &wire.Envelope_ProposalRefusal{ProposalRefusal: refusal}})
@@ -57,4 +60,14 @@ func (l *leadership) takeReceipts(raftID uint64) []*wire.ProposalReceipt {
 	receipts := l.dueReceipts[raftID]
 	delete(l.dueReceipts, raftID)
 	return receipts
+}
+
+// getLatestArrivalTime returns 0 unless the leader lacks a clock. The report of a removal then counts the grants that outlast the result.
+func (l *leadership) getLatestArrivalTime() model.Time {
+	n := l.node
+	if bounds := n.GetTimeBounds(); bounds.IsConfirmed && n.summary.HasRule(migration.RevocationsRecordTheirArrival) &&
+		n.clocks.getClockFailure() != nil {
+		return bounds.Latest
+	}
+	return 0
 }

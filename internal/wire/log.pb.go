@@ -251,8 +251,10 @@ type Proposal struct {
 	Format uint32 `protobuf:"varint,15,opt,name=format,proto3" json:"format,omitempty"`
 	// Set by the sequencer, in ascending order of write_index.
 	OrderConstraints []*OrderConstraint `protobuf:"bytes,16,rep,name=order_constraints,json=orderConstraints,proto3" json:"order_constraints,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// From format 6, set by a leader without a clock: an upper bound of the time at which it received the proposal, or 0.
+	LatestArrivalUnixNanos int64 `protobuf:"fixed64,17,opt,name=latest_arrival_unix_nanos,json=latestArrivalUnixNanos,proto3" json:"latest_arrival_unix_nanos,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *Proposal) Reset() {
@@ -325,6 +327,13 @@ func (x *Proposal) GetOrderConstraints() []*OrderConstraint {
 		return x.OrderConstraints
 	}
 	return nil
+}
+
+func (x *Proposal) GetLatestArrivalUnixNanos() int64 {
+	if x != nil {
+		return x.LatestArrivalUnixNanos
+	}
+	return 0
 }
 
 // OrderConstraint keeps a write from running after a later write of its call, which may be in another log entry.
@@ -822,7 +831,7 @@ const file_grantd_wire_v1_log_proto_rawDesc = "" +
 	"\n" +
 	"cold_start\x18\x05 \x01(\v2\x19.grantd.wire.v1.ColdStartR\tcoldStart\x12%\n" +
 	"\x0ecluster_format\x18\x14 \x01(\rR\rclusterFormat\x124\n" +
-	"\bcapacity\x18\x15 \x01(\x0e2\x18.grantd.wire.v1.CapacityR\bcapacity\"\x98\x02\n" +
+	"\bcapacity\x18\x15 \x01(\x0e2\x18.grantd.wire.v1.CapacityR\bcapacity\"\xd3\x02\n" +
 	"\bProposal\x12-\n" +
 	"\x12origin_incarnation\x18\x01 \x01(\x06R\x11originIncarnation\x12\x1d\n" +
 	"\n" +
@@ -830,7 +839,8 @@ const file_grantd_wire_v1_log_proto_rawDesc = "" +
 	"\x06caller\x18\x03 \x01(\v2\x16.grantd.wire.v1.CallerR\x06caller\x12(\n" +
 	"\x06writes\x18\x04 \x03(\v2\x10.grantd.v1.WriteR\x06writes\x12\x16\n" +
 	"\x06format\x18\x0f \x01(\rR\x06format\x12L\n" +
-	"\x11order_constraints\x18\x10 \x03(\v2\x1f.grantd.wire.v1.OrderConstraintR\x10orderConstraints\"`\n" +
+	"\x11order_constraints\x18\x10 \x03(\v2\x1f.grantd.wire.v1.OrderConstraintR\x10orderConstraints\x129\n" +
+	"\x19latest_arrival_unix_nanos\x18\x11 \x01(\x10R\x16latestArrivalUnixNanos\"`\n" +
 	"\x0fOrderConstraint\x12\x1f\n" +
 	"\vwrite_index\x18\x01 \x01(\rR\n" +
 	"writeIndex\x12,\n" +

@@ -147,6 +147,14 @@ func (m *Proposal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LatestArrivalUnixNanos != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LatestArrivalUnixNanos))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x89
+	}
 	if len(m.OrderConstraints) > 0 {
 		for iNdEx := len(m.OrderConstraints) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.OrderConstraints[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -757,6 +765,9 @@ func (m *Proposal) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.LatestArrivalUnixNanos != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1407,6 +1418,16 @@ func (m *Proposal) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 17:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LatestArrivalUnixNanos", wireType)
+			}
+			m.LatestArrivalUnixNanos = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LatestArrivalUnixNanos = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1847,9 +1847,11 @@ type StoredRevocation struct {
 	// From format 4 on, the position of the write in its log entry.
 	Position uint32 `protobuf:"varint,5,opt,name=position,proto3" json:"position,omitempty"`
 	// For a subject, from format 5: the write ran without a clock, so its floor can be far behind the true time.
-	LacksClock    bool `protobuf:"varint,6,opt,name=lacks_clock,json=lacksClock,proto3" json:"lacks_clock,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LacksClock bool `protobuf:"varint,6,opt,name=lacks_clock,json=lacksClock,proto3" json:"lacks_clock,omitempty"`
+	// With lacks_clock, from format 6: Proposal.latest_arrival_unix_nanos.
+	LatestArrivalUnixNanos int64 `protobuf:"fixed64,7,opt,name=latest_arrival_unix_nanos,json=latestArrivalUnixNanos,proto3" json:"latest_arrival_unix_nanos,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *StoredRevocation) Reset() {
@@ -1924,6 +1926,59 @@ func (x *StoredRevocation) GetLacksClock() bool {
 	return false
 }
 
+func (x *StoredRevocation) GetLatestArrivalUnixNanos() int64 {
+	if x != nil {
+		return x.LatestArrivalUnixNanos
+	}
+	return 0
+}
+
+// StoredCompleteHistory says how far the audit log has every write in spite of data losses. Format 6 stores it at the first loss.
+type StoredCompleteHistory struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// No lost write has a lower floor.
+	EndUnixNanos  int64 `protobuf:"fixed64,1,opt,name=end_unix_nanos,json=endUnixNanos,proto3" json:"end_unix_nanos,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoredCompleteHistory) Reset() {
+	*x = StoredCompleteHistory{}
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredCompleteHistory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredCompleteHistory) ProtoMessage() {}
+
+func (x *StoredCompleteHistory) ProtoReflect() protoreflect.Message {
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredCompleteHistory.ProtoReflect.Descriptor instead.
+func (*StoredCompleteHistory) Descriptor() ([]byte, []int) {
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *StoredCompleteHistory) GetEndUnixNanos() int64 {
+	if x != nil {
+		return x.EndUnixNanos
+	}
+	return 0
+}
+
 // StoredShapes has the shapes of one grantee's patterns with wildcards.
 type StoredShapes struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1934,7 +1989,7 @@ type StoredShapes struct {
 
 func (x *StoredShapes) Reset() {
 	*x = StoredShapes{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[21]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1946,7 +2001,7 @@ func (x *StoredShapes) String() string {
 func (*StoredShapes) ProtoMessage() {}
 
 func (x *StoredShapes) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[21]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1959,7 +2014,7 @@ func (x *StoredShapes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredShapes.ProtoReflect.Descriptor instead.
 func (*StoredShapes) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{21}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *StoredShapes) GetShapes() []*StoredShapes_Shape {
@@ -1985,7 +2040,7 @@ type StoredActionSet struct {
 
 func (x *StoredActionSet) Reset() {
 	*x = StoredActionSet{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[22]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1997,7 +2052,7 @@ func (x *StoredActionSet) String() string {
 func (*StoredActionSet) ProtoMessage() {}
 
 func (x *StoredActionSet) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[22]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2010,7 +2065,7 @@ func (x *StoredActionSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredActionSet.ProtoReflect.Descriptor instead.
 func (*StoredActionSet) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{22}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *StoredActionSet) GetActions() []string {
@@ -2059,7 +2114,7 @@ type StoredNameCounts struct {
 
 func (x *StoredNameCounts) Reset() {
 	*x = StoredNameCounts{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[23]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2071,7 +2126,7 @@ func (x *StoredNameCounts) String() string {
 func (*StoredNameCounts) ProtoMessage() {}
 
 func (x *StoredNameCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[23]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2084,7 +2139,7 @@ func (x *StoredNameCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredNameCounts.ProtoReflect.Descriptor instead.
 func (*StoredNameCounts) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{23}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *StoredNameCounts) GetGroupCount() uint32 {
@@ -2111,7 +2166,7 @@ type StoredRoleBinding struct {
 
 func (x *StoredRoleBinding) Reset() {
 	*x = StoredRoleBinding{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[24]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2123,7 +2178,7 @@ func (x *StoredRoleBinding) String() string {
 func (*StoredRoleBinding) ProtoMessage() {}
 
 func (x *StoredRoleBinding) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[24]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2136,7 +2191,7 @@ func (x *StoredRoleBinding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredRoleBinding.ProtoReflect.Descriptor instead.
 func (*StoredRoleBinding) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{24}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *StoredRoleBinding) GetScopes() []*grantdv1.RoleScope {
@@ -2176,7 +2231,7 @@ type StoredRequest struct {
 
 func (x *StoredRequest) Reset() {
 	*x = StoredRequest{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[25]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2188,7 +2243,7 @@ func (x *StoredRequest) String() string {
 func (*StoredRequest) ProtoMessage() {}
 
 func (x *StoredRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[25]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2201,7 +2256,7 @@ func (x *StoredRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredRequest.ProtoReflect.Descriptor instead.
 func (*StoredRequest) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{25}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *StoredRequest) GetRequest() *grantdv1.AccessRequest {
@@ -2298,7 +2353,7 @@ type StoredApproval struct {
 
 func (x *StoredApproval) Reset() {
 	*x = StoredApproval{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[26]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2310,7 +2365,7 @@ func (x *StoredApproval) String() string {
 func (*StoredApproval) ProtoMessage() {}
 
 func (x *StoredApproval) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[26]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2323,7 +2378,7 @@ func (x *StoredApproval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredApproval.ProtoReflect.Descriptor instead.
 func (*StoredApproval) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{26}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *StoredApproval) GetSubject() string {
@@ -2371,7 +2426,7 @@ type StoredReinstatements struct {
 
 func (x *StoredReinstatements) Reset() {
 	*x = StoredReinstatements{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[27]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2383,7 +2438,7 @@ func (x *StoredReinstatements) String() string {
 func (*StoredReinstatements) ProtoMessage() {}
 
 func (x *StoredReinstatements) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[27]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2396,7 +2451,7 @@ func (x *StoredReinstatements) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredReinstatements.ProtoReflect.Descriptor instead.
 func (*StoredReinstatements) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{27}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *StoredReinstatements) GetCount() uint64 {
@@ -2416,7 +2471,7 @@ type StoredPendingRequests struct {
 
 func (x *StoredPendingRequests) Reset() {
 	*x = StoredPendingRequests{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[28]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2428,7 +2483,7 @@ func (x *StoredPendingRequests) String() string {
 func (*StoredPendingRequests) ProtoMessage() {}
 
 func (x *StoredPendingRequests) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[28]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2441,7 +2496,7 @@ func (x *StoredPendingRequests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredPendingRequests.ProtoReflect.Descriptor instead.
 func (*StoredPendingRequests) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{28}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *StoredPendingRequests) GetRequestKeys() [][]byte {
@@ -2462,7 +2517,7 @@ type StoredRequestQuota struct {
 
 func (x *StoredRequestQuota) Reset() {
 	*x = StoredRequestQuota{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[29]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2474,7 +2529,7 @@ func (x *StoredRequestQuota) String() string {
 func (*StoredRequestQuota) ProtoMessage() {}
 
 func (x *StoredRequestQuota) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[29]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2487,7 +2542,7 @@ func (x *StoredRequestQuota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredRequestQuota.ProtoReflect.Descriptor instead.
 func (*StoredRequestQuota) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{29}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *StoredRequestQuota) GetRefilledUnixNanos() int64 {
@@ -2515,7 +2570,7 @@ type StoredSubjectRevocation struct {
 
 func (x *StoredSubjectRevocation) Reset() {
 	*x = StoredSubjectRevocation{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[30]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2527,7 +2582,7 @@ func (x *StoredSubjectRevocation) String() string {
 func (*StoredSubjectRevocation) ProtoMessage() {}
 
 func (x *StoredSubjectRevocation) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[30]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2540,7 +2595,7 @@ func (x *StoredSubjectRevocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredSubjectRevocation.ProtoReflect.Descriptor instead.
 func (*StoredSubjectRevocation) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{30}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *StoredSubjectRevocation) GetSubject() string {
@@ -2580,7 +2635,7 @@ type StoredOutcome struct {
 
 func (x *StoredOutcome) Reset() {
 	*x = StoredOutcome{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[31]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2592,7 +2647,7 @@ func (x *StoredOutcome) String() string {
 func (*StoredOutcome) ProtoMessage() {}
 
 func (x *StoredOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[31]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2605,7 +2660,7 @@ func (x *StoredOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredOutcome.ProtoReflect.Descriptor instead.
 func (*StoredOutcome) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{31}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *StoredOutcome) GetRequestHash() []byte {
@@ -2684,7 +2739,7 @@ type StoredClosedIDs struct {
 
 func (x *StoredClosedIDs) Reset() {
 	*x = StoredClosedIDs{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[32]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2696,7 +2751,7 @@ func (x *StoredClosedIDs) String() string {
 func (*StoredClosedIDs) ProtoMessage() {}
 
 func (x *StoredClosedIDs) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[32]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2709,7 +2764,7 @@ func (x *StoredClosedIDs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredClosedIDs.ProtoReflect.Descriptor instead.
 func (*StoredClosedIDs) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{32}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *StoredClosedIDs) GetStartUnixNanos() int64 {
@@ -2744,7 +2799,7 @@ type StoredQuota struct {
 
 func (x *StoredQuota) Reset() {
 	*x = StoredQuota{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[33]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2756,7 +2811,7 @@ func (x *StoredQuota) String() string {
 func (*StoredQuota) ProtoMessage() {}
 
 func (x *StoredQuota) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[33]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2769,7 +2824,7 @@ func (x *StoredQuota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredQuota.ProtoReflect.Descriptor instead.
 func (*StoredQuota) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{33}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *StoredQuota) GetLimit() *grantdv1.QuotaAmount {
@@ -2799,7 +2854,7 @@ type StoredQuotaUsage struct {
 
 func (x *StoredQuotaUsage) Reset() {
 	*x = StoredQuotaUsage{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[34]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2811,7 +2866,7 @@ func (x *StoredQuotaUsage) String() string {
 func (*StoredQuotaUsage) ProtoMessage() {}
 
 func (x *StoredQuotaUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[34]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2824,7 +2879,7 @@ func (x *StoredQuotaUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredQuotaUsage.ProtoReflect.Descriptor instead.
 func (*StoredQuotaUsage) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{34}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *StoredQuotaUsage) GetBucket() uint64 {
@@ -2867,7 +2922,7 @@ type StoredQuotaPeak struct {
 
 func (x *StoredQuotaPeak) Reset() {
 	*x = StoredQuotaPeak{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[35]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2879,7 +2934,7 @@ func (x *StoredQuotaPeak) String() string {
 func (*StoredQuotaPeak) ProtoMessage() {}
 
 func (x *StoredQuotaPeak) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[35]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2892,7 +2947,7 @@ func (x *StoredQuotaPeak) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredQuotaPeak.ProtoReflect.Descriptor instead.
 func (*StoredQuotaPeak) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{35}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *StoredQuotaPeak) GetSubject() string {
@@ -2930,7 +2985,7 @@ type StoredPurge struct {
 
 func (x *StoredPurge) Reset() {
 	*x = StoredPurge{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[36]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2942,7 +2997,7 @@ func (x *StoredPurge) String() string {
 func (*StoredPurge) ProtoMessage() {}
 
 func (x *StoredPurge) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[36]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2955,7 +3010,7 @@ func (x *StoredPurge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredPurge.ProtoReflect.Descriptor instead.
 func (*StoredPurge) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{36}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *StoredPurge) GetNextKey() []byte {
@@ -3006,7 +3061,7 @@ type StoredPurgeDeferral struct {
 
 func (x *StoredPurgeDeferral) Reset() {
 	*x = StoredPurgeDeferral{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[37]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3018,7 +3073,7 @@ func (x *StoredPurgeDeferral) String() string {
 func (*StoredPurgeDeferral) ProtoMessage() {}
 
 func (x *StoredPurgeDeferral) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[37]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3031,7 +3086,7 @@ func (x *StoredPurgeDeferral) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredPurgeDeferral.ProtoReflect.Descriptor instead.
 func (*StoredPurgeDeferral) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{37}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *StoredPurgeDeferral) GetBucket() uint64 {
@@ -3069,7 +3124,7 @@ type StoredPurgeFrame struct {
 
 func (x *StoredPurgeFrame) Reset() {
 	*x = StoredPurgeFrame{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[38]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3081,7 +3136,7 @@ func (x *StoredPurgeFrame) String() string {
 func (*StoredPurgeFrame) ProtoMessage() {}
 
 func (x *StoredPurgeFrame) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[38]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3094,7 +3149,7 @@ func (x *StoredPurgeFrame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredPurgeFrame.ProtoReflect.Descriptor instead.
 func (*StoredPurgeFrame) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{38}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *StoredPurgeFrame) GetIdKey() []byte {
@@ -3166,7 +3221,7 @@ type StoredSpellings_Spelling struct {
 
 func (x *StoredSpellings_Spelling) Reset() {
 	*x = StoredSpellings_Spelling{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[39]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3178,7 +3233,7 @@ func (x *StoredSpellings_Spelling) String() string {
 func (*StoredSpellings_Spelling) ProtoMessage() {}
 
 func (x *StoredSpellings_Spelling) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[39]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3227,7 +3282,7 @@ type StoredDependencies_Dependency struct {
 
 func (x *StoredDependencies_Dependency) Reset() {
 	*x = StoredDependencies_Dependency{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[40]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3239,7 +3294,7 @@ func (x *StoredDependencies_Dependency) String() string {
 func (*StoredDependencies_Dependency) ProtoMessage() {}
 
 func (x *StoredDependencies_Dependency) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[40]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3287,7 +3342,7 @@ type StoredEntryHistory_Removal struct {
 
 func (x *StoredEntryHistory_Removal) Reset() {
 	*x = StoredEntryHistory_Removal{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[41]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3299,7 +3354,7 @@ func (x *StoredEntryHistory_Removal) String() string {
 func (*StoredEntryHistory_Removal) ProtoMessage() {}
 
 func (x *StoredEntryHistory_Removal) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[41]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3348,7 +3403,7 @@ type StoredShapes_Shape struct {
 
 func (x *StoredShapes_Shape) Reset() {
 	*x = StoredShapes_Shape{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[42]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3360,7 +3415,7 @@ func (x *StoredShapes_Shape) String() string {
 func (*StoredShapes_Shape) ProtoMessage() {}
 
 func (x *StoredShapes_Shape) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[42]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3373,7 +3428,7 @@ func (x *StoredShapes_Shape) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredShapes_Shape.ProtoReflect.Descriptor instead.
 func (*StoredShapes_Shape) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{21, 0}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{22, 0}
 }
 
 func (x *StoredShapes_Shape) GetWildcards() uint64 {
@@ -3606,7 +3661,7 @@ const file_grantd_wire_v1_state_proto_rawDesc = "" +
 	"\x12StoredAdminsChange\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\"(\n" +
 	"\x0fStoredGroupRoot\x12\x15\n" +
-	"\x06id_key\x18\x01 \x01(\fR\x05idKey\"\xce\x01\n" +
+	"\x06id_key\x18\x01 \x01(\fR\x05idKey\"\x89\x02\n" +
 	"\x10StoredRevocation\x12\x18\n" +
 	"\arevoker\x18\x01 \x01(\tR\arevoker\x12(\n" +
 	"\x10floor_unix_nanos\x18\x02 \x01(\x10R\x0efloorUnixNanos\x12\x16\n" +
@@ -3614,7 +3669,10 @@ const file_grantd_wire_v1_state_proto_rawDesc = "" +
 	"\foperation_id\x18\x04 \x01(\fR\voperationId\x12\x1a\n" +
 	"\bposition\x18\x05 \x01(\rR\bposition\x12\x1f\n" +
 	"\vlacks_clock\x18\x06 \x01(\bR\n" +
-	"lacksClock\"\xa1\x02\n" +
+	"lacksClock\x129\n" +
+	"\x19latest_arrival_unix_nanos\x18\a \x01(\x10R\x16latestArrivalUnixNanos\"=\n" +
+	"\x15StoredCompleteHistory\x12$\n" +
+	"\x0eend_unix_nanos\x18\x01 \x01(\x10R\fendUnixNanos\"\xa1\x02\n" +
 	"\fStoredShapes\x12:\n" +
 	"\x06shapes\x18\x01 \x03(\v2\".grantd.wire.v1.StoredShapes.ShapeR\x06shapes\x1a\xd4\x01\n" +
 	"\x05Shape\x12\x1c\n" +
@@ -3729,7 +3787,7 @@ func file_grantd_wire_v1_state_proto_rawDescGZIP() []byte {
 	return file_grantd_wire_v1_state_proto_rawDescData
 }
 
-var file_grantd_wire_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
+var file_grantd_wire_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_grantd_wire_v1_state_proto_goTypes = []any{
 	(*StoredProgress)(nil),                // 0: grantd.wire.v1.StoredProgress
 	(*StoredAuditChain)(nil),              // 1: grantd.wire.v1.StoredAuditChain
@@ -3752,69 +3810,70 @@ var file_grantd_wire_v1_state_proto_goTypes = []any{
 	(*StoredAdminsChange)(nil),            // 18: grantd.wire.v1.StoredAdminsChange
 	(*StoredGroupRoot)(nil),               // 19: grantd.wire.v1.StoredGroupRoot
 	(*StoredRevocation)(nil),              // 20: grantd.wire.v1.StoredRevocation
-	(*StoredShapes)(nil),                  // 21: grantd.wire.v1.StoredShapes
-	(*StoredActionSet)(nil),               // 22: grantd.wire.v1.StoredActionSet
-	(*StoredNameCounts)(nil),              // 23: grantd.wire.v1.StoredNameCounts
-	(*StoredRoleBinding)(nil),             // 24: grantd.wire.v1.StoredRoleBinding
-	(*StoredRequest)(nil),                 // 25: grantd.wire.v1.StoredRequest
-	(*StoredApproval)(nil),                // 26: grantd.wire.v1.StoredApproval
-	(*StoredReinstatements)(nil),          // 27: grantd.wire.v1.StoredReinstatements
-	(*StoredPendingRequests)(nil),         // 28: grantd.wire.v1.StoredPendingRequests
-	(*StoredRequestQuota)(nil),            // 29: grantd.wire.v1.StoredRequestQuota
-	(*StoredSubjectRevocation)(nil),       // 30: grantd.wire.v1.StoredSubjectRevocation
-	(*StoredOutcome)(nil),                 // 31: grantd.wire.v1.StoredOutcome
-	(*StoredClosedIDs)(nil),               // 32: grantd.wire.v1.StoredClosedIDs
-	(*StoredQuota)(nil),                   // 33: grantd.wire.v1.StoredQuota
-	(*StoredQuotaUsage)(nil),              // 34: grantd.wire.v1.StoredQuotaUsage
-	(*StoredQuotaPeak)(nil),               // 35: grantd.wire.v1.StoredQuotaPeak
-	(*StoredPurge)(nil),                   // 36: grantd.wire.v1.StoredPurge
-	(*StoredPurgeDeferral)(nil),           // 37: grantd.wire.v1.StoredPurgeDeferral
-	(*StoredPurgeFrame)(nil),              // 38: grantd.wire.v1.StoredPurgeFrame
-	(*StoredSpellings_Spelling)(nil),      // 39: grantd.wire.v1.StoredSpellings.Spelling
-	(*StoredDependencies_Dependency)(nil), // 40: grantd.wire.v1.StoredDependencies.Dependency
-	(*StoredEntryHistory_Removal)(nil),    // 41: grantd.wire.v1.StoredEntryHistory.Removal
-	(*StoredShapes_Shape)(nil),            // 42: grantd.wire.v1.StoredShapes.Shape
-	(*grantdv1.QuotaAmount)(nil),          // 43: grantd.v1.QuotaAmount
-	(Capacity)(0),                         // 44: grantd.wire.v1.Capacity
-	(*grantdv1.AuditRecord)(nil),          // 45: grantd.v1.AuditRecord
-	(*grantdv1.RoleScope)(nil),            // 46: grantd.v1.RoleScope
-	(*grantdv1.AccessRequest)(nil),        // 47: grantd.v1.AccessRequest
-	(*grantdv1.Principals)(nil),           // 48: grantd.v1.Principals
-	(*Caller)(nil),                        // 49: grantd.wire.v1.Caller
-	(*grantdv1.Error)(nil),                // 50: grantd.v1.Error
-	(*grantdv1.WriteResult)(nil),          // 51: grantd.v1.WriteResult
+	(*StoredCompleteHistory)(nil),         // 21: grantd.wire.v1.StoredCompleteHistory
+	(*StoredShapes)(nil),                  // 22: grantd.wire.v1.StoredShapes
+	(*StoredActionSet)(nil),               // 23: grantd.wire.v1.StoredActionSet
+	(*StoredNameCounts)(nil),              // 24: grantd.wire.v1.StoredNameCounts
+	(*StoredRoleBinding)(nil),             // 25: grantd.wire.v1.StoredRoleBinding
+	(*StoredRequest)(nil),                 // 26: grantd.wire.v1.StoredRequest
+	(*StoredApproval)(nil),                // 27: grantd.wire.v1.StoredApproval
+	(*StoredReinstatements)(nil),          // 28: grantd.wire.v1.StoredReinstatements
+	(*StoredPendingRequests)(nil),         // 29: grantd.wire.v1.StoredPendingRequests
+	(*StoredRequestQuota)(nil),            // 30: grantd.wire.v1.StoredRequestQuota
+	(*StoredSubjectRevocation)(nil),       // 31: grantd.wire.v1.StoredSubjectRevocation
+	(*StoredOutcome)(nil),                 // 32: grantd.wire.v1.StoredOutcome
+	(*StoredClosedIDs)(nil),               // 33: grantd.wire.v1.StoredClosedIDs
+	(*StoredQuota)(nil),                   // 34: grantd.wire.v1.StoredQuota
+	(*StoredQuotaUsage)(nil),              // 35: grantd.wire.v1.StoredQuotaUsage
+	(*StoredQuotaPeak)(nil),               // 36: grantd.wire.v1.StoredQuotaPeak
+	(*StoredPurge)(nil),                   // 37: grantd.wire.v1.StoredPurge
+	(*StoredPurgeDeferral)(nil),           // 38: grantd.wire.v1.StoredPurgeDeferral
+	(*StoredPurgeFrame)(nil),              // 39: grantd.wire.v1.StoredPurgeFrame
+	(*StoredSpellings_Spelling)(nil),      // 40: grantd.wire.v1.StoredSpellings.Spelling
+	(*StoredDependencies_Dependency)(nil), // 41: grantd.wire.v1.StoredDependencies.Dependency
+	(*StoredEntryHistory_Removal)(nil),    // 42: grantd.wire.v1.StoredEntryHistory.Removal
+	(*StoredShapes_Shape)(nil),            // 43: grantd.wire.v1.StoredShapes.Shape
+	(*grantdv1.QuotaAmount)(nil),          // 44: grantd.v1.QuotaAmount
+	(Capacity)(0),                         // 45: grantd.wire.v1.Capacity
+	(*grantdv1.AuditRecord)(nil),          // 46: grantd.v1.AuditRecord
+	(*grantdv1.RoleScope)(nil),            // 47: grantd.v1.RoleScope
+	(*grantdv1.AccessRequest)(nil),        // 48: grantd.v1.AccessRequest
+	(*grantdv1.Principals)(nil),           // 49: grantd.v1.Principals
+	(*Caller)(nil),                        // 50: grantd.wire.v1.Caller
+	(*grantdv1.Error)(nil),                // 51: grantd.v1.Error
+	(*grantdv1.WriteResult)(nil),          // 52: grantd.v1.WriteResult
 }
 var file_grantd_wire_v1_state_proto_depIdxs = []int32{
 	1,  // 0: grantd.wire.v1.StoredProgress.audit:type_name -> grantd.wire.v1.StoredAuditChain
-	32, // 1: grantd.wire.v1.StoredProgress.closed_ids:type_name -> grantd.wire.v1.StoredClosedIDs
-	43, // 2: grantd.wire.v1.StoredProgress.default_quota:type_name -> grantd.v1.QuotaAmount
-	35, // 3: grantd.wire.v1.StoredProgress.quota_peak:type_name -> grantd.wire.v1.StoredQuotaPeak
-	36, // 4: grantd.wire.v1.StoredProgress.purge:type_name -> grantd.wire.v1.StoredPurge
-	44, // 5: grantd.wire.v1.StoredProgress.capacity:type_name -> grantd.wire.v1.Capacity
+	33, // 1: grantd.wire.v1.StoredProgress.closed_ids:type_name -> grantd.wire.v1.StoredClosedIDs
+	44, // 2: grantd.wire.v1.StoredProgress.default_quota:type_name -> grantd.v1.QuotaAmount
+	36, // 3: grantd.wire.v1.StoredProgress.quota_peak:type_name -> grantd.wire.v1.StoredQuotaPeak
+	37, // 4: grantd.wire.v1.StoredProgress.purge:type_name -> grantd.wire.v1.StoredPurge
+	45, // 5: grantd.wire.v1.StoredProgress.capacity:type_name -> grantd.wire.v1.Capacity
 	3,  // 6: grantd.wire.v1.StoredAuditChain.complete:type_name -> grantd.wire.v1.StoredAuditWindow
 	3,  // 7: grantd.wire.v1.StoredAuditChain.security:type_name -> grantd.wire.v1.StoredAuditWindow
 	4,  // 8: grantd.wire.v1.StoredAuditChain.recent_observations:type_name -> grantd.wire.v1.StoredRecentObservation
 	2,  // 9: grantd.wire.v1.StoredAuditChain.refusal_usages:type_name -> grantd.wire.v1.StoredRefusalUsage
-	45, // 10: grantd.wire.v1.StoredAuditRecord.record:type_name -> grantd.v1.AuditRecord
+	46, // 10: grantd.wire.v1.StoredAuditRecord.record:type_name -> grantd.v1.AuditRecord
 	6,  // 11: grantd.wire.v1.StoredAuditRecord.evidence:type_name -> grantd.wire.v1.StoredEvidenceReference
 	20, // 12: grantd.wire.v1.StoredGrant.revocation:type_name -> grantd.wire.v1.StoredRevocation
-	39, // 13: grantd.wire.v1.StoredSpellings.spellings:type_name -> grantd.wire.v1.StoredSpellings.Spelling
-	40, // 14: grantd.wire.v1.StoredDependencies.dependencies:type_name -> grantd.wire.v1.StoredDependencies.Dependency
-	41, // 15: grantd.wire.v1.StoredEntryHistory.removals:type_name -> grantd.wire.v1.StoredEntryHistory.Removal
+	40, // 13: grantd.wire.v1.StoredSpellings.spellings:type_name -> grantd.wire.v1.StoredSpellings.Spelling
+	41, // 14: grantd.wire.v1.StoredDependencies.dependencies:type_name -> grantd.wire.v1.StoredDependencies.Dependency
+	42, // 15: grantd.wire.v1.StoredEntryHistory.removals:type_name -> grantd.wire.v1.StoredEntryHistory.Removal
 	15, // 16: grantd.wire.v1.StoredEntryHistory.unconfirmed_activations:type_name -> grantd.wire.v1.StoredActivation
-	42, // 17: grantd.wire.v1.StoredShapes.shapes:type_name -> grantd.wire.v1.StoredShapes.Shape
-	46, // 18: grantd.wire.v1.StoredRoleBinding.scopes:type_name -> grantd.v1.RoleScope
-	47, // 19: grantd.wire.v1.StoredRequest.request:type_name -> grantd.v1.AccessRequest
-	26, // 20: grantd.wire.v1.StoredRequest.approvals:type_name -> grantd.wire.v1.StoredApproval
-	48, // 21: grantd.wire.v1.StoredRequest.requester_groups:type_name -> grantd.v1.Principals
-	49, // 22: grantd.wire.v1.StoredRequest.requester_credential:type_name -> grantd.wire.v1.Caller
-	49, // 23: grantd.wire.v1.StoredApproval.credential:type_name -> grantd.wire.v1.Caller
-	50, // 24: grantd.wire.v1.StoredOutcome.error:type_name -> grantd.v1.Error
-	51, // 25: grantd.wire.v1.StoredOutcome.result:type_name -> grantd.v1.WriteResult
-	43, // 26: grantd.wire.v1.StoredQuota.limit:type_name -> grantd.v1.QuotaAmount
-	34, // 27: grantd.wire.v1.StoredQuota.usages:type_name -> grantd.wire.v1.StoredQuotaUsage
-	38, // 28: grantd.wire.v1.StoredPurge.stack:type_name -> grantd.wire.v1.StoredPurgeFrame
-	37, // 29: grantd.wire.v1.StoredPurge.deferrals:type_name -> grantd.wire.v1.StoredPurgeDeferral
+	43, // 17: grantd.wire.v1.StoredShapes.shapes:type_name -> grantd.wire.v1.StoredShapes.Shape
+	47, // 18: grantd.wire.v1.StoredRoleBinding.scopes:type_name -> grantd.v1.RoleScope
+	48, // 19: grantd.wire.v1.StoredRequest.request:type_name -> grantd.v1.AccessRequest
+	27, // 20: grantd.wire.v1.StoredRequest.approvals:type_name -> grantd.wire.v1.StoredApproval
+	49, // 21: grantd.wire.v1.StoredRequest.requester_groups:type_name -> grantd.v1.Principals
+	50, // 22: grantd.wire.v1.StoredRequest.requester_credential:type_name -> grantd.wire.v1.Caller
+	50, // 23: grantd.wire.v1.StoredApproval.credential:type_name -> grantd.wire.v1.Caller
+	51, // 24: grantd.wire.v1.StoredOutcome.error:type_name -> grantd.v1.Error
+	52, // 25: grantd.wire.v1.StoredOutcome.result:type_name -> grantd.v1.WriteResult
+	44, // 26: grantd.wire.v1.StoredQuota.limit:type_name -> grantd.v1.QuotaAmount
+	35, // 27: grantd.wire.v1.StoredQuota.usages:type_name -> grantd.wire.v1.StoredQuotaUsage
+	39, // 28: grantd.wire.v1.StoredPurge.stack:type_name -> grantd.wire.v1.StoredPurgeFrame
+	38, // 29: grantd.wire.v1.StoredPurge.deferrals:type_name -> grantd.wire.v1.StoredPurgeDeferral
 	30, // [30:30] is the sub-list for method output_type
 	30, // [30:30] is the sub-list for method input_type
 	30, // [30:30] is the sub-list for extension type_name
@@ -3834,7 +3893,7 @@ func file_grantd_wire_v1_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_grantd_wire_v1_state_proto_rawDesc), len(file_grantd_wire_v1_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   43,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -251,6 +251,8 @@ func (q *callerQueue) dequeueTurn(
 			Caller:            proposal.Caller,
 			Writes:            proposal.Writes[start:q.offset],
 			OrderConstraints:  q.proposals[0].takeConstraints(start, q.offset),
+
+			LatestArrivalUnixNanos: proposal.LatestArrivalUnixNanos,
 		})
 		callerWeight := getCallerWeight(proposal.Proposal)
 		weight += callerWeight

@@ -21,7 +21,8 @@ import (
 	"polaris.example/grantd/internal/wire"
 )
 
-// A baseline is a directory of segments, named HISTORY-SEQUENCE. Each voter saves its own from its state, and none is fetched.
+// A baseline is a directory of segments, named HISTORY-SEQUENCE. Each voter saves its own from its state,
+// and fetches only those that precede its oldest.
 const (
 	baselinesDirectory = "baselines"
 	baselineNameFormat = "%016x-%020d"

@@ -53,6 +53,9 @@ func (m *maintainer) listGaps() (gaps []gap) {
 
 // WriteSegments answers a peer's request: one frame for each segment, newest first, and an empty frame.
 func (a *Archive) WriteSegments(writer io.Writer, request *wire.TransferRequest) error {
+	if request.GetBaseline() != nil {
+		return a.writeBaseline(writer, request)
+	}
 	c := a.catalog.Load()
 	if c.historyID == 0 {
 		return errors.New("the audit archive is not loaded")

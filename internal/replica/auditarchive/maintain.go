@@ -54,6 +54,8 @@ type maintainer struct {
 	isStopping func() bool
 	// nextBaselineAt is the earliest time of the next attempt to save a baseline.
 	nextBaselineAt time.Time
+	// nextBaselineFetchAt is the same for fetching one.
+	nextBaselineFetchAt time.Time
 
 	isListed bool
 	// segments is replaced, never modified, because catalogs share it.
@@ -84,7 +86,7 @@ func (m *maintainer) runStep() (hasProgressed bool) {
 	if !isIdle || m.cluster == nil {
 		return hasProgressed
 	}
-	if err := m.maintainBaselines(); err != nil && !m.isStopping() {
+	if err := cmp.Or(m.maintainBaselines(), m.fetchOlderBaseline()); err != nil && !m.isStopping() {
 		m.options.Logger.Warn("cannot maintain the baselines of past lookups", "error", err)
 	}
 	return false

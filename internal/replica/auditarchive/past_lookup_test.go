@@ -338,8 +338,11 @@ func TestPastLookupIsRefusedRatherThanIncomplete(t *testing.T) {
 	expectReason(f.a, f.now.Add(time.Hour).ToProto(), apierror.InvalidArgument)
 	expectReason(f.newVoter("b1", t.TempDir()), at, apierror.Recovering)
 
+	lostAt := f.a.machine.GetSummary().Floor.ToProto()
 	f.applyEntry(&wire.LogEntry{ColdStart: &wire.ColdStart{DataLoss: true}})
-	expectReason(f.a, at, apierror.FailedPrecondition)
+	f.advanceTime(time.Second)
+	expectReason(f.a, lostAt, apierror.FailedPrecondition)
+	expectReason(f.a, at, "")
 }
 
 func TestPastLookupRequiresTheGroupsOfAMemberWhoDelegatedARenewedGrant(t *testing.T) {

@@ -18,7 +18,9 @@ type Context struct {
 	// Interval is valid only if ClockFailure is nil.
 	Interval     model.Interval
 	ClockFailure *apierror.Error
-	Caller       *wire.Caller
+	// LatestArrival is that of the current proposal.
+	LatestArrival model.Time
+	Caller        *wire.Caller
 	// ProposalFormat is the latest format of the replica that validated the write.
 	ProposalFormat migration.Format
 	// AtomicPass is NoAtomicPass outside an atomic write.
@@ -72,7 +74,7 @@ func NewRecoveryContext(t *tables.Transaction, caller *wire.Caller) *Context {
 
 // BeginProposal precedes the writes of proposal.
 func (e *Context) BeginProposal(proposal *wire.Proposal) {
-	e.Caller = proposal.GetCaller()
+	e.Caller, e.LatestArrival = proposal.GetCaller(), model.Time(proposal.GetLatestArrivalUnixNanos())
 	e.ProposalFormat = migration.DecodeFormat(proposal.GetFormat())
 	e.call, e.hasRecordedToken = nil, false
 }

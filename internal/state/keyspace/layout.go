@@ -39,6 +39,7 @@ import (
 //	k sequence floor offset            wire.StoredAuditRecord: the security window
 //	l sequence floor offset            wire.StoredAuditRecord: the complete window
 //	m A                                pb.MigrateDelegationsRequest: the end of that migration
+//	m L                                wire.StoredCompleteHistory
 //	m N, m N slot(2)                   pb.DenyRule: see tables/deny_rule_expired.go
 //	m d                                the digest of package digestkv
 //	m m                                wire.Membership

@@ -1,10 +1,12 @@
 package queries_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/state/statetest"
 )
 
@@ -19,5 +21,10 @@ func TestKnownIssueInheritedSearchListsARemovalFromAnUnrelatedActionSet(t *testi
 	f.SkipDays(3)
 	f.RunWrite("admin", grantFormat, `subject: "bob"`) // A new audit record invalidates the cached history of the first search.
 	events, _ := searchInherited(f, "auditor", &pb.QueryAuditRequest{Subject: "bot"})
-	expectKnownMismatch(t, "the search lists the removal", slices.Contains(events, "remove_actions:unrelated"), false, true)
+	testutil.ExpectFailure(t, "lists the removal", func() error {
+		if slices.Contains(events, "remove_actions:unrelated") {
+			return errors.New("the search lists the removal")
+		}
+		return nil
+	})
 }

@@ -35,7 +35,7 @@ func (r *Reader) CanBeBaseline() bool {
 	return !r.summary.GrantsSuspended && r.summary.GetClusterFormat() >= migration.Format5 && !r.view.Grants.IsDelegationMigrationDue()
 }
 
-// findBaseline returns the newest baseline up to at. The empty one requires that the audit log has the whole history.
+// findBaseline returns the newest baseline up to at. The empty one requires that the audit log has the whole history up to at.
 func findBaseline(r *Reader, at model.Time) (*auditlog.Baseline, *apierror.Error) {
 	var baselines []*auditlog.Baseline
 	if r.baselines != nil {
@@ -46,7 +46,7 @@ func findBaseline(r *Reader, at model.Time) (*auditlog.Baseline, *apierror.Error
 			return baseline, nil
 		}
 	}
-	if !pastaccess.NeedsBaseline(r.summary) {
+	if r.summary.GetFormat4Index() == 0 && at < r.view.GetCompleteHistoryEnd() {
 		return &auditlog.Baseline{}, nil
 	}
 	earliest := "once a voter has saved a baseline"

@@ -129,3 +129,21 @@ func TestPastLookupIsRefusedBeforeTheStoredChangesOfASuspension(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	testutil.RequireEqual(t, "past resource count after the last change", resultCount, 1)
 }
+
+func TestPastLookupAfterRestoresAnswersOnlyForTimesBeforeTheFirst(t *testing.T) {
+	f := statetest.NewFixture(t)
+	f.RunWrite("admin", grantFormat, `subject: "alice"`)
+	beforeRestore := &pb.ListSubjectsRequest{Action: "read", Resource: "docs/a", At: advancePastLookupTime(f)}
+	// The lost writes can have the backup's last floor.
+	atRestore := &pb.ListSubjectsRequest{Action: "read", Resource: "docs/a", At: f.Machine.GetSummary().Floor.ToProto()}
+	for range 2 {
+		f.RestoreState(0)
+		f.AcceptGrantsAsRecovery()
+		f.AdvanceTime(time.Minute)
+		response, err := f.NewReader().ListSubjects(statetest.NewCaller("auditor"), beforeRestore, f.GetInterval())
+		testutil.RequireNoError(t, err)
+		testutil.RequireEqual(t, "the result count", len(response.Subjects), 1)
+		_, err = f.NewReader().ListSubjects(statetest.NewCaller("auditor"), atRestore, f.GetInterval())
+		statetest.RequireReason(t, apierror.From(err), apierror.FailedPrecondition, "data loss")
+	}
+}

@@ -14,6 +14,7 @@ import (
 	"polaris.example/grantd/internal/state/keyspace"
 	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/tables"
+	"polaris.example/grantd/internal/wire"
 )
 
 // Describer is an operation that fills WriteResult.Removal. Every revocation is one.
@@ -83,6 +84,9 @@ func (r *Reporter) CountRevokedGrants(subject, operationID string, result *pb.Wr
 	if floor := model.TimeFromProto(result.GetTimeFloor()); parsedID.GetTime() > floor && r.Summary.Floor > floor.Add(model.RetryWindow) {
 		if stored := r.Grants.FindSubjectRevocationOfWrite(result.GetIndex(), parsedID); stored != nil && !stored.LacksClock {
 			r.isCountOutdated = r.HasRule(migration.RevocationsRecordClockOutage)
+		} else if stored != nil {
+			countedAt := getCountingTime(stored, parsedID)
+			r.isCountOutdated = countedAt < parsedID.GetTime() && r.Summary.Floor > countedAt.Add(model.RetryWindow)
 		}
 	}
 	if r.buckets == nil {
@@ -131,9 +135,7 @@ func (r *Reporter) isEndedBy(snapshot *index.Snapshot, g entity.Grant, operation
 	if g.RevokedIndex != 0 || revokedIndex == 0 {
 		return false
 	}
-	// A retry is answered until one hour after the time of its ID, and a grant is retained until one hour
-	// after its expiry. Without a clock that time also stands in for the floor, so every attempt counts the same grants.
-	if stored.LacksClock && g.GetValidity().ExpiresAt <= operationID.GetTime() {
+	if stored.LacksClock && g.GetValidity().ExpiresAt <= getCountingTime(stored, operationID) {
 		return false
 	}
 	if g.MemberOf != "" {
@@ -142,6 +144,15 @@ func (r *Reporter) isEndedBy(snapshot *index.Snapshot, g entity.Grant, operation
 		}
 	}
 	return bytes.Equal(stored.OperationId, operationID[:]) && !r.hasEarlierCascade(snapshot, g, revokedIndex, stored.Position)
+}
+
+// getCountingTime returns what stands in for the floor of a revocation without a clock. A retry is answered until one hour
+// after that time, and a grant is retained until one hour after its expiry, so every attempt counts the same grants.
+func getCountingTime(stored *wire.StoredRevocation, operationID keyspace.OperationID) model.Time {
+	if stored.LatestArrivalUnixNanos == 0 {
+		return operationID.GetTime()
+	}
+	return min(operationID.GetTime(), model.Time(stored.LatestArrivalUnixNanos))
 }
 
 // hasEarlierCascade reports whether a write before position in the entry at logIndex revoked a record that g depends on.

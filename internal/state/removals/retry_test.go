@@ -140,3 +140,18 @@ func TestRetryOfAnIDThatWasAheadHasTheOriginalReportOrIsRefused(t *testing.T) {
 		f.AdvanceTime(time.Minute)
 	}
 }
+
+func TestRemovalWithoutAClockCountsALiveGrantThatExpiresBeforeTheCallersTime(t *testing.T) {
+	f := statetest.NewFixture(t)
+	f.IssueGrant("alice", time.Minute)
+	f.IssueGrant("alice", 11*time.Minute)
+	f.Now, f.ClockFailure = f.Now.Add(10*time.Minute), apierror.ClockEvidenceMissing
+	writes := []*pb.Write{f.NewRevokeSubject("alice")}
+	writes[0].GetRevokeSubject().OperationId = f.NewIDAt(f.Now.Add(4 * time.Minute))
+	testutil.RequireEqual(t, "grant_count", reportRemovals(f, writes...)[0].GrantCount, 1)
+	requireEqualRetries(f, 59, writes...)
+	f.AdvanceTime(3 * time.Minute)
+	results := f.ApplyWrites("admin", writes...)
+	f.Machine.ReportRemovals(writes, results)
+	statetest.RequireReason(t, apierror.FromProto(results[0].Error), apierror.RetryWindowClosed, "no longer known")
+}

@@ -3,6 +3,8 @@ package tables
 import (
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/state/keyspace"
+	"polaris.example/grantd/internal/state/migration"
+	"polaris.example/grantd/internal/wire"
 )
 
 // dataLoss is the consequence of cold starts that may have lost acknowledged
@@ -47,8 +49,24 @@ func (d *dataLoss) publishSuspension(index indexWriter) {
 
 // RecordDataLoss suspends every grant that precedes the current entry.
 func (w ClusterWriter) RecordDataLoss() {
-	w.transaction.Summary.dataLoss.timePending = true
-	w.SuspendGrantsBefore(w.transaction.Summary.Index)
+	t := w.transaction
+	if t.HasRule(migration.DataLossesRecordTheirFloor) {
+		t.putValue(completeHistoryKey, &wire.StoredCompleteHistory{EndUnixNanos: int64(min(t.GetCompleteHistoryEnd(), t.Summary.Floor))})
+	}
+	t.Summary.dataLoss.timePending = true
+	w.SuspendGrantsBefore(t.Summary.Index)
+}
+
+var completeHistoryKey = []byte{keyspace.PrefixMetadata, 'L'}
+
+// GetCompleteHistoryEnd returns the time before which no data loss has removed a write. It is 0 after a loss before Format6.
+func (v *View) GetCompleteHistoryEnd() model.Time {
+	if v.Summary.GetSuspensionChangedIndex() == 0 {
+		return model.MaxTime
+	}
+	var stored wire.StoredCompleteHistory
+	v.getValue(completeHistoryKey, &stored)
+	return model.Time(stored.EndUnixNanos)
 }
 
 // SuspendGrantsBefore ends the suspension if index is 0.

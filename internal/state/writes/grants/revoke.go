@@ -147,6 +147,9 @@ func RevokeSubject(e *execution.Context, subject string) {
 	if e.HasRule(migration.RevocationsRecordClockOutage) {
 		revocation.LacksClock = e.ClockFailure != nil
 	}
+	if revocation.GetLacksClock() && e.HasRule(migration.RevocationsRecordTheirArrival) {
+		revocation.LatestArrivalUnixNanos = int64(e.LatestArrival)
+	}
 	e.Grants.RevokeGrantee(subject, e.NewGrantID(), revocation)
 }
 
