@@ -41,7 +41,8 @@ func (w *steppingWriter) BatchWrite(ctx context.Context, request *pb.BatchWriteR
 			return nil, err
 		}
 		if response.Results = append(response.Results, part.Results...); isObserved {
-			w.allowedBits |= w.listAllowedQueries()
+			allowedBits := w.listAllowedQueries()
+			w.allowedBits, w.refusedBits = w.allowedBits|allowedBits, w.refusedBits|^allowedBits
 		}
 	}
 	return response, nil
@@ -153,21 +154,107 @@ func TestChangeWithoutASafeOrderIsRefused(t *testing.T) {
 	f.expectCommand(0, formatFile(0, "write"), "apply -", "101 to update")
 }
 
-func TestKnownIssueLargeApplyInterruptsAMovedMember(t *testing.T) {
-	f := newApplyFixture(t)
-	const format = fileHeader + "groups: [{name: old}, {name: new}]\nmemberships: [{group: %s, subject: u0}]\n" +
-		"grants:\n- {group: old, actions: read, resource: a}\n- {group: new, actions: read, resource: a}\n"
-	f.applyFile(fmt.Sprintf(format, "old"), "")
-	next := fmt.Sprintf(format, "new")
+// formatFillers returns 101 lines with format, which has a verb for the name of a subject.
+func formatFillers(format string) (content string) {
 	for index := range 101 {
-		next += fmt.Sprintf("- {subject: filler%d, actions: read, resource: a}\n", index)
+		content += fmt.Sprintf(format, fmt.Sprint("filler", index))
 	}
-	testutil.ExpectFailure(t, "which both files allow", func() error {
-		for range 4 {
-			if f.applyInSteps(next, 1); f.listAllowedQueries() == 0 {
-				return errors.New("an interrupted run refuses u0 read a, which both files allow")
-			}
+	return content
+}
+
+// findInterruption applies previous, and then next one step at a time. It fails once the check u0 read a is refused.
+func (f *applyFixture) findInterruption(previous, next string) error {
+	f.applyFile(previous, "")
+	for len(f.planFile(next).Changes) > 0 {
+		if f.applyInSteps(next, 1); f.listAllowedQueries()&1 == 0 {
+			return errors.New("an interrupted run refuses u0 read a, which both files allow")
 		}
-		return nil
-	})
+	}
+	return nil
+}
+
+const moveFormat = fileHeader + "groups: [%s]\nmemberships:\n%sgrants:\n%s"
+
+func TestLargeApplyDoesNotInterruptAMovedMember(t *testing.T) {
+	const oldGrant, newGrant = "- {group: old, actions: read, resource: a}\n", "- {group: new, actions: read, resource: a}\n"
+	const oldMember, newMember = "- {group: old, subject: %s}\n", "- {group: new, subject: %s}\n"
+	const bothGroups, directGrant = "{name: old}, {name: new}", "- {subject: %s, actions: read, resource: a}\n"
+	formatAll := func(format string) string { return fmt.Sprintf(format, "u0") + formatFillers(format) }
+	formatFile := func(groups, members, grants string) string { return fmt.Sprintf(moveFormat, groups, members, grants) }
+	for name, files := range map[string][2]string{
+		"beside new grants": {
+			formatFile(bothGroups, fmt.Sprintf(oldMember, "u0"), oldGrant+newGrant),
+			formatFile(bothGroups, fmt.Sprintf(newMember, "u0"), oldGrant+newGrant+formatFillers(directGrant)),
+		},
+		"with its grant": {
+			formatFile(bothGroups, fmt.Sprintf(oldMember, "u0")+fmt.Sprintf(newMember, "filler0"), oldGrant),
+			formatFile(bothGroups, formatAll(newMember), newGrant),
+		},
+		"into a new group": {formatFile("{name: old}", formatAll(oldMember), oldGrant), formatFile("{name: new}", formatAll(newMember), newGrant)},
+		"from direct grants": {
+			formatFile(bothGroups, "", newGrant+formatAll(directGrant)), formatFile(bothGroups, formatAll(newMember), newGrant),
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			testutil.RequireNoError(t, newApplyFixture(t).findInterruption(files[0], files[1]))
+		})
+	}
+}
+
+func TestLargeApplyOfMembersAndGrantsKeepsWhatBothFilesAllow(t *testing.T) {
+	testutil.SkipInQuickSuite(t)
+	f, random := newApplyFixture(t), rand.New(rand.NewPCG(0, 3))
+	drawLines := func(count int, format string, choices ...string) (lines string) {
+		for _, index := range random.Perm(3 * len(choices))[:count] {
+			lines += fmt.Sprintf(format, index%3, choices[index/3])
+		}
+		return lines
+	}
+	access := []string{"actions: read, resource: a", "actions: write, resource: a", "actions: read, resource: b"}
+	groupGrants := ""
+	for round := range 15 {
+		if round%3 == 0 {
+			groupGrants = drawLines(4, "- {group: g%d, %s}\n", access...)
+		}
+		content := fmt.Sprintf(moveFormat, "{name: g0}, {name: g1}, {name: g2}",
+			drawLines(4, "- {subject: u%d, group: %s}\n", "g0", "g1", "g2"),
+			groupGrants+drawLines(2, "- {subject: u%d, %s}\n", access...)+
+				formatFillers(fmt.Sprintf("- {subject: %%s, actions: read, resource: filler%d}\n", round%2)))
+		before, writer := f.listAllowedQueries(), &steppingWriter{observingWriter{applyFixture: f}, math.MaxInt}
+		_, err := f.planFile(content).Apply(t.Context(), writer)
+		testutil.RequireNoError(t, err)
+		after := f.listAllowedQueries()
+		if excess, lost := writer.allowedBits&^(before|after), writer.refusedBits&before&after; excess|lost != 0 {
+			t.Fatalf("round %d allowed the checks %012b of neither file, and refused the checks %012b of both", round, excess, lost)
+		}
+	}
+}
+
+func TestExemptionDoesNotReachADelegationOfAMovedMember(t *testing.T) {
+	f := newApplyFixture(t)
+	formatFile := func(group, exemptMember string) string {
+		return fmt.Sprintf(moveFormat, "{name: old}, {name: new}, {name: exempt}",
+			formatFillers("- {group: "+group+", subject: u1%s}\n")+"- {group: "+group+", subject: u2}\n- {subject: u0, group: "+exemptMember+"}\n",
+			"- {group: old, actions: read, resource: a, delegation_depth: 1}\n") +
+			"deny_rules: [{name: r, resource: a, actions: read, except_groups: exempt}]"
+	}
+	f.applyFile(formatFile("old", "new"), "")
+	grants, err := f.connectAs("").ListGrants(t.Context(), &pb.ListGrantsRequest{Group: "old"})
+	testutil.RequireNoError(t, err)
+	_, err = f.connectAs("u2").Delegate(t.Context(),
+		&pb.DelegateRequest{ParentGrantId: grants.Grants[0].GrantId, Subject: "u0", Actions: []string{"read"}, Resource: "a"})
+	testutil.RequireNoError(t, err)
+	// The delegator and the delegate are in different batches of 100 writes.
+	next := formatFile("new", "exempt")
+	testutil.RequireEqual(t, "allowed checks", f.applyInSteps(next, math.MaxInt), 0)
+}
+
+func TestKnownIssueLargeApplyInterruptsMembersThatMoveWithAGrant(t *testing.T) {
+	formatFile := func(group string) string {
+		member := "- {group: " + group + ", subject: %s}\n"
+		return fmt.Sprintf(moveFormat, "{name: old}, {name: new}", fmt.Sprintf(member, "u0")+formatFillers(member)+"- {group: new, subject: u1}\n",
+			"- {group: "+group+", actions: read, resource: a}")
+	}
+	f := newApplyFixture(t)
+	testutil.ExpectFailure(t, "which both files allow", func() error { return f.findInterruption(formatFile("old"), formatFile("new")) })
 }

@@ -35,6 +35,8 @@ type observingWriter struct {
 	*applyFixture
 	mutex       sync.Mutex
 	allowedBits uint
+	// refusedBits has the checks that were refused after any step of a steppingWriter.
+	refusedBits uint
 }
 
 func (w *observingWriter) BatchWrite(ctx context.Context, request *pb.BatchWriteRequest) (*pb.BatchWriteResponse, error) {

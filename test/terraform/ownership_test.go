@@ -150,11 +150,24 @@ func checkRemovedRequester(w *workspace) {
 	w.runTofu(exitUnchanged, "plan -detailed-exitcode")
 }
 
-func TestKnownIssueGroupCannotBeReplacedWhileAnEntitlementNamesIt(t *testing.T) {
-	w := newWorkspace(t)
+const groupEntitlementFormat = `resource "grantd_group" "g" {; name = "g";};` +
+	`resource "grantd_entitlement" "e" {; name = "e"; resource = "a"; actions = ["read"]; required_approvals = 0;` +
+	`requesters = { stored_groups = [grantd_group.g.name], subjects = %s };};`
+
+func TestGroupCanBeReplacedWhileItIsTheOnlyRequesterOfAnEntitlement(t *testing.T) {
+	w := newServerWorkspace(t)
+	w.writeResources(groupEntitlementFormat, "null")
+	w.applyConfiguration()
+	w.runTofu(0, "apply -auto-approve -replace=grantd_group.g", "has revoked entitlement e")
+	w.applyConfiguration("1 added")
+}
+
+func TestKnownIssueGroupCannotBeReplacedWhileAnEntitlementNamesItAndOthers(t *testing.T) {
+	w := newServerWorkspace(t)
+	w.writeResources(groupEntitlementFormat, `["u0"]`)
 	w.runTofu(0, "apply -auto-approve")
 	testutil.ExpectFailure(t, "Cannot create grantd_group", func() error {
-		if output, err := w.newTofuCommand("apply -auto-approve -replace=grantd_group.payments").CombinedOutput(); err != nil {
+		if output, err := w.newTofuCommand("apply -auto-approve -replace=grantd_group.g").CombinedOutput(); err != nil {
 			return fmt.Errorf("%w: %s", err, regexp.MustCompile(`Error: .*`).Find(output))
 		}
 		return nil

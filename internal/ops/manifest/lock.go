@@ -110,13 +110,14 @@ func (l *Lock) AcquireWithPlan(ctx context.Context, createPlan func() (*Plan, er
 		if err != nil || plan.skipsLock {
 			return plan, err
 		}
-		if lacksToken := token == "" && plan.UnchangedCount > 0; plan.CountWrites() == 0 && !strings.HasPrefix(token, heldTokenPrefix) && !lacksToken {
+		isHeld, lacksToken := strings.HasPrefix(token, heldTokenPrefix), token == "" && plan.UnchangedCount > 0
+		if plan.CountWrites() == 0 && !isHeld && !lacksToken {
 			return plan, nil
 		}
 		l.token, l.nextToken = token, ""
 		if err := l.replaceToken(ctx, heldTokenPrefix); err == nil {
 			l.startHeartbeat(ctx)
-			return l.fencePlan(ctx, plan, strings.HasPrefix(token, heldTokenPrefix), createPlan)
+			return l.fencePlan(ctx, plan, isHeld, createPlan)
 		} else if !errors.Is(err, errLockLost) {
 			return nil, fmt.Errorf("no change was sent, because the lock of the owner %q is unavailable: %w", l.owner, err)
 		}

@@ -92,10 +92,15 @@ func (p *planner) listSteps() []step {
 		access = slices.Concat(p.separatePhases(phaseDefine, phaseDeny, phaseRemoveMember, phaseRevoke), p.orderDefinitions(),
 			p.separatePhases(phaseGrant, phaseAddMember), p.separatePhases(undeny...))
 	default:
-		// A new grant must reach no removed member, and a new member no revoked grant. A decision uses a single grant,
-		// so a grant can be created before its predecessor is revoked, unless a definition changes between them.
-		access = append(p.separatePhases(phaseDefine, phaseDeny, phaseRemoveMember, phaseGrant, phaseRevoke, phaseEntitle, phaseAddMember),
-			p.separatePhases(undeny...)...)
+		if !needsSteps && !p.skipsLock {
+			access = p.orderBySubject()
+		}
+		if access == nil {
+			// A new grant must reach no removed member, and a new member no revoked grant. A decision uses a single grant,
+			// so a grant can be created before its predecessor is revoked, unless a definition changes between them.
+			access = p.separatePhases(phaseRemoveMember, phaseGrant, phaseRevoke, phaseEntitle, phaseAddMember)
+		}
+		access = slices.Concat(p.separatePhases(phaseDefine, phaseDeny), access, p.separatePhases(undeny...))
 	}
 	return slices.Concat(p.separatePhases(phaseClaim, phaseExtendDeny, phaseClear, phaseEmptySharedSet, phaseReservePrefix, phaseGroups),
 		access, p.separatePhases(lateUndeny...),

@@ -147,10 +147,19 @@ func (p *planner) planNameReuse(change *Change, name string) {
 		p.addMemberRemoval(phaseClear, change, membership, "")
 	}
 	for _, key := range slices.Compact(slices.Sorted(slices.Values(p.state.entitlementKeysByGroup[name]))) {
-		if len(p.itemsByKey[key]) == 0 && (!p.Prune || !p.isUndeclared(key)) {
+		switch records := p.state.recordsByKey[key]; {
+		case len(p.itemsByKey[key]) > 0 || p.Prune && p.isUndeclared(key):
+		case p.Owner == "" && isOnlyRequester(name, records[0].Spec.(*pb.Entitlement)):
+			// Terraform does not replace the entitlement with the group. Nobody can request it, and its access has ended with the group.
+			p.planDeletions(records)
+		default:
 			p.errors.addError(change.Line, "%s was deleted, and %s still names it; update or revoke that first", change.Key, key)
 		}
 	}
+}
+
+func isOnlyRequester(group string, entitlement *pb.Entitlement) bool {
+	return entity.CountPrincipals(entitlement.Requesters) == 1 && slices.Contains(entitlement.Requesters.GetStoredGroups(), group)
 }
 
 func listStoredGroups(entitlement *pb.Entitlement) []string {

@@ -90,6 +90,8 @@ type State struct {
 	foreignEndedRecordsByKey map[string][]Record
 	// foreignMembersByGroup has the memberships that others have added to the groups that the owner no longer declares.
 	foreignMembersByGroup map[string][]Item
+	// memberlessKeys has the groups without any membership, among those that are to get their first one of the owner.
+	memberlessKeys map[string]bool
 	// sharedSetKeys has the action sets that the owner no longer declares, and that others' records may name.
 	sharedSetKeys map[string]bool
 }
@@ -102,6 +104,7 @@ func newState() *State {
 		provisionedKeys: map[string]bool{}, emptiedKeys: map[string]bool{}, endedRecordsByKey: map[string][]Record{},
 		foreignRecordsByKey: map[string][]Record{}, foreignMembersByGroup: map[string][]Item{}, sharedSetKeys: map[string]bool{},
 		foreignEndedRecordsByKey: map[string][]Record{}, tombstonesByDigest: map[string][]entity.Tombstone{},
+		memberlessKeys: map[string]bool{},
 	}
 }
 
@@ -255,6 +258,9 @@ func ReadItemState(ctx context.Context, c *client.Client, item Item, isSelected 
 	}
 	if item.Kind == Group {
 		err = r.readProvisionedGroups(ctx, []string{name})
+	}
+	if err == nil && item.Kind == Group && r.state.deletedKeys[key] {
+		err = r.readEntitlements(ctx, "")
 	}
 	if subject := item.GetText("subject"); err == nil && subject != "" && len(r.state.recordsByKey[key]) == 0 {
 		err = r.readSuspensions(ctx)

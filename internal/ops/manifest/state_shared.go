@@ -87,6 +87,15 @@ func (r *stateReader) readSharedObjects(ctx context.Context, owner string, items
 	}
 	reads, ctx := errgroup.WithContext(ctx)
 	reads.SetLimit(concurrentReadCount)
+	for _, name := range r.state.listGroupsAwaitingMembers(items) {
+		reads.Go(func() error {
+			page, err := r.client.ListMemberships(ctx, &pb.ListMembershipsRequest{Group: name, PageSize: 1})
+			r.mutex.Lock()
+			defer r.mutex.Unlock()
+			r.state.memberlessKeys[newNamedKey(Group, name)] = err == nil && len(page.Memberships) == 0 && page.NextPageToken == ""
+			return ignoreNotFound(err)
+		})
+	}
 	for key, records := range r.state.recordsByKey {
 		switch name := records[0].GetText("name"); {
 		case !p.isUndeclared(key) || r.state.provisionedKeys[key]:
@@ -103,6 +112,22 @@ func (r *stateReader) readSharedObjects(ctx context.Context, owner string, items
 		}
 	}
 	return reads.Wait()
+}
+
+// listGroupsAwaitingMembers returns the existing groups whose declared memberships are all absent, as after an interrupted run.
+func (s *State) listGroupsAwaitingMembers(items []Item) (groups []string) {
+	hasMember := map[string]bool{}
+	for _, item := range items {
+		if group := item.GetText("group"); item.Kind == Membership && !hasMember[group] {
+			hasMember[group] = len(s.recordsByKey[item.GetKey()]) > 0
+		}
+	}
+	for group := range hasMember {
+		if !hasMember[group] && len(s.recordsByKey[newNamedKey(Group, group)]) > 0 {
+			groups = append(groups, group)
+		}
+	}
+	return groups
 }
 
 func (r *stateReader) readForeignMembers(ctx context.Context, owner, group string) error {

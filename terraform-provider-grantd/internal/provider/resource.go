@@ -127,6 +127,12 @@ func (r *itemResource) Create(ctx context.Context, request resource.CreateReques
 		return
 	}
 	r.reportOmissions(&response.Diagnostics, plan)
+	for _, change := range plan.Changes {
+		if change.Action == manifest.Delete {
+			response.Diagnostics.AddWarning("The creation has revoked "+change.Key,
+				"Its only requester was the deleted group of this name. If a resource declares it, the next apply creates it again.")
+		}
+	}
 	response.State.Raw = request.Plan.Raw
 	response.Diagnostics.Append(response.State.SetAttribute(ctx, path.Root(idAttribute), memory.recordResult(item, result, id))...)
 	response.Diagnostics.Append(memory.saveMemory(ctx, response.Private)...)
