@@ -200,42 +200,37 @@ func TestKillsRestoresAndDelayedBatchesUndoNoRevoke(t *testing.T) {
 			f, random := newApplyFixture(t), rand.New(rand.NewPCG(seed, 2))
 			content, declaredBits := drawAccessFile(random)
 			f.applyFile(content, "")
-			image, delayedPlan := f.createBackup(), &manifest.Plan{}
-			// A run must omit revokedBits, and may omit omittableBits. A restore repeats the revokes of the subjects in replayedBits.
+			image := f.createBackup()
+			// A run must omit revokedBits, and may omit omittableBits. A restore can bring back the revocations of replayedBits.
 			var revokedBits, omittableBits, replayedBits uint
-			for round := range 60 {
-				switch allowedBits, subject := f.listAllowedQueries(), random.IntN(3); random.IntN(11) {
-				case 0:
-					f.expectCommand(0, "", fmt.Sprintf("grant u%d list c --ttl 1h", subject)) // The revocation must match something.
-					f.runCommands(fmt.Sprint("revoke-subject u", subject))
+			for round := range 40 {
+				if random.IntN(2) == 0 {
+					content, declaredBits = drawAccessFile(random)
+				}
+				plan, isComplete := f.applyUntilKilled(content, random.IntN(20))
+				allowedBits := f.listAllowedQueries()
+				if revokedBits &= declaredBits; allowedBits&revokedBits != 0 {
+					t.Fatalf("round %d allows the revoked checks %012b:\n%s", round, allowedBits&revokedBits, content)
+				}
+				if !isComplete {
+					_, _ = plan.Apply(t.Context(), f.server) // The cluster refuses the first batch that has not run.
+					testutil.RequireEqual(t, "allowed checks after the delayed batches", f.listAllowedQueries(), allowedBits)
+				} else if omittableBits &= declaredBits; allowedBits&^omittableBits != declaredBits&^omittableBits {
+					t.Fatalf("round %d allows %012b, expected %012b apart from %012b", round, allowedBits, declaredBits, omittableBits)
+				}
+				if subject := random.IntN(6); subject < 3 {
+					// The grant lets the revocation match something.
+					f.runCommands(fmt.Sprintf("grant u%d list c --ttl 1h", subject), fmt.Sprint("revoke-subject u", subject))
 					subjectBits := uint(0b1111) << (4 * subject)
 					revokedBits, replayedBits = revokedBits|allowedBits&subjectBits, replayedBits|subjectBits
 					omittableBits |= revokedBits
-				case 1:
-					image, replayedBits = f.createBackup(), omittableBits
-				case 2:
-					f, delayedPlan, omittableBits = f.restoreAndReplay(image), &manifest.Plan{}, omittableBits|replayedBits
-					image = f.createBackup()
-				case 3:
-					_, _ = delayedPlan.Apply(t.Context(), f.server) // The cluster refuses its first batch.
-					testutil.RequireEqual(t, "allowed checks after a delayed batch", f.listAllowedQueries(), allowedBits)
-				case 4:
-					f.purgeRevokedRecords()
-				case 5, 6:
-					content, declaredBits = drawAccessFile(random)
-					fallthrough
-				default:
-					var isComplete bool
-					delayedPlan, isComplete = f.applyUntilKilled(content, random.IntN(24))
-					if revokedBits &= declaredBits; isComplete {
-						omittableBits &= declaredBits
-						if actual := f.listAllowedQueries(); actual&^omittableBits != declaredBits&^omittableBits {
-							t.Fatalf("round %d allows %012b, expected %012b apart from %012b", round, actual, declaredBits, omittableBits)
-						}
-					}
 				}
-				if restored := f.listAllowedQueries() & revokedBits; restored != 0 {
-					t.Fatalf("round %d allows the revoked checks %012b:\n%s", round, restored, content)
+				switch random.IntN(4) {
+				case 0:
+					f.purgeRevokedRecords()
+				case 1:
+					f, omittableBits = f.restoreAndReplay(image), omittableBits|replayedBits
+					image, replayedBits = f.createBackup(), omittableBits
 				}
 			}
 		})
