@@ -161,6 +161,12 @@ func (r personRepair) offboardLinks(subject string, user *pb.DirectoryEntry) {
 	if !slices.Contains(e.GetPersonTable().FindPerson(subject).DirectorySubjects, subject) || e.GetEntryHistory(user).NeverActive {
 		return
 	}
+	// The suspension of a former name is no offboarding while its user exists, even if an admin has unlinked that.
+	released := e.GetSubjectHistory(subject)
+	if renamed := e.GetUserTable().GetEntry(pb.DirectoryEntry_ENTRY_ID, released.FormerEntryId); user.Revision == 0 &&
+		renamed.Revision != 0 && !isOtherUser(released, renamed, e.GetEntryHistory(renamed).UserGeneration) {
+		return
+	}
 	// An inactive user without a suspension has been reinstated by an admin.
 	isAdmitted := func(other *pb.DirectoryEntry) bool {
 		return other.Active || !e.Summary.Access.IsSuspended(other.Target) && e.GetReinstatementCount(other.Target) > 0

@@ -76,7 +76,7 @@ func (p *userPlan) planPerson(e *execution.Context) {
 	}
 	p.separatedSubjects = p.listSeparatedSubjects(e)
 	p.planMerges(e)
-	if p.previous.Active && !p.user.Active {
+	if p.previous.Active && (!p.user.Active || p.changesPerson && e.HasRule(migration.ChangesOfPersonOffboardLinks)) {
 		p.offboardedNames = listOffboardedLinks(e, p.previous)
 	}
 }
@@ -106,9 +106,18 @@ func (p *userPlan) planMerges(e *execution.Context) {
 	if findsByEveryKey {
 		p.excessSubjectCount = p.countExcessSubjects(e)
 	}
-	if len(p.joinedPeople) > 0 && hasAdminSuspension(e, p.listKnownSubjects(e), e.Caller.GetSubject()) {
+	if len(p.joinedPeople) > 0 && hasAdminSuspension(e, p.listKnownSubjects(e), e.Caller.GetSubject()) || p.joinsSuspendedName(e) {
 		p.mergedNames = listNames(e, entity.SortDistinct(append(p.listKnownSubjects(e), tables.ListPersonSubjects(p.person)...)))
 	}
+}
+
+// joinsSuspendedName reports whether p.person gains a subject that an admin has suspended, and that no user or stored person has had.
+func (p *userPlan) joinsSuspendedName(e *execution.Context) bool {
+	// During a quarantine, a replay repeats the lost suspensions and users, but not the reinstatements between them.
+	return e.HasRule(migration.PeopleAreFoundByEveryKey) && !e.Summary.Access.IsQuarantined() &&
+		p.changesName && !p.isReuse && !p.changesPerson && p.uncertainty == noUncertainty &&
+		p.subjectHolder.PersonId == "" && len(p.subjectHolder.DirectorySubjects) == 0 &&
+		e.IsSuspendedByAdmin(p.user.Target, e.Caller.GetSubject())
 }
 
 // changesKey reports whether the user gets a subject or an external ID by which another person can be found.
