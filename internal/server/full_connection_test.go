@@ -4,11 +4,16 @@ import (
 	"context"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
+
+	"golang.org/x/net/http2"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/protocol"
 )
 
 func TestRevokePassesThousandsOfWaitingChecksOfItsConnection(t *testing.T) {
@@ -54,4 +59,46 @@ func TestChecksBeyondTheCallersMemoryAreRefusedAndARevokeStillRuns(t *testing.T)
 	}
 	testutil.RequireNoError(t, connection.Close())
 	f.waitForUsedBytes(0, 0)
+}
+
+// delayingBackend takes 1 ms for each check once isSlow is set.
+type delayingBackend struct {
+	*fakeBackend
+	isSlow atomic.Bool
+}
+
+func (b *delayingBackend) TryChecks(batch *protocol.CheckBatch) bool {
+	if b.isSlow.Load() {
+		time.Sleep(time.Millisecond)
+	}
+	return b.fakeBackend.TryChecks(batch)
+}
+
+func TestCallLimitRisesForWaitingChecksAndFallsUnderABacklog(t *testing.T) {
+	const initialLimit, raisedLimit = 1024, 65536
+	f := newFixture(t)
+	backend := &delayingBackend{fakeBackend: f.backend}
+	connection, script := f.startServer(backend).dialFrames(f.newClient("user:admin")), newFrameScript()
+	defer connection.Close()
+	readLimit := func() uint32 {
+		for {
+			if limit, hasLimit := readFrameOfType[*http2.SettingsFrame](connection).Value(http2.SettingMaxConcurrentStreams); hasLimit {
+				return limit
+			}
+		}
+	}
+	testutil.RequireEqual(t, "the first limit", readLimit(), initialLimit)
+	for range initialLimit {
+		script.addCheck("waiting/x")
+	}
+	connection.sendBytes(script.takeBytes())
+	testutil.RequireEqual(t, "the limit with waiting checks", readLimit(), raisedLimit)
+	backend.isSlow.Store(true)
+	for range 4 * initialLimit {
+		script.addCheck("waiting/x")
+	}
+	go func() { _, _ = connection.Write(script.takeBytes()) }()
+	testutil.RequireEqual(t, "the limit under a backlog", readLimit(), initialLimit)
+	backend.isSlow.Store(false)
+	testutil.RequireEqual(t, "the limit after the backlog", readLimit(), raisedLimit)
 }

@@ -118,7 +118,10 @@ func (c *frameClient) readFrame() http2.Frame {
 	streamID := frame.Header().StreamID
 	switch frame := frame.(type) {
 	case *http2.SettingsFrame:
-		c.settingsCount++
+		// The limit on concurrent calls can change later, but no other setting.
+		if _, hasLimit := frame.Value(http2.SettingMaxConcurrentStreams); !hasLimit || frame.NumSettings() > 1 {
+			c.settingsCount++
+		}
 		if c.settingsCount > 2 {
 			c.t.Fatalf("%v follows the server's SETTINGS and its acknowledgement", frame)
 		}

@@ -35,6 +35,7 @@ func (c *loopConnection) handOver() {
 		c.unacknowledgedBytes -= len(call.request)
 	}
 	c.acknowledgeData()
+	c.setCallLimit(maxCallsPerConnection)
 	c.HandleEnd()
 	c.server.handOverCount.Add(1)
 	c.HandOver(func(stream *eventloop.ResumedStream) {

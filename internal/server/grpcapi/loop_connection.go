@@ -59,6 +59,8 @@ type loopConnection struct {
 
 	calls        map[uint32]*loopCall
 	lastStreamID uint32
+	// callLimit is the last limit that was sent. Only maxCallsPerConnection is enforced, because a client learns of a change late.
+	callLimit int
 	// peakCallCount is the largest length of calls since its allocation.
 	peakCallCount int
 	// deferredIDs are the streams of checks that are read but not started, the oldest first. Some may have been canceled.
@@ -84,6 +86,7 @@ func (s *Server) newLoopConnection(onLoop *eventloop.Connection, socket *authn.C
 	c := &loopConnection{
 		Connection: onLoop, server: s, socket: socket, headers: newHeaderDecoder(), calls: map[uint32]*loopCall{},
 		initialSendWindow: defaultWindowBytes, maxHeaderListBytes: math.MaxUint32, sendWindow: defaultWindowBytes,
+		callLimit: initialCallLimit,
 	}
 	c.framer = http2.NewFramer(c, &c.frameInput)
 	c.framer.SetReuseFrames()
@@ -127,7 +130,7 @@ func (c *loopConnection) sendPreface() {
 	c.keepaliveTimer = time.AfterFunc(keepaliveInterval, func() { c.Post(c.pingIfIdle) })
 	_ = c.framer.WriteSettings(
 		http2.Setting{ID: http2.SettingMaxFrameSize, Val: maxFrameBytes},
-		http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: maxCallsPerConnection},
+		http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: initialCallLimit},
 		http2.Setting{ID: http2.SettingInitialWindowSize, Val: streamWindowBytes},
 		http2.Setting{ID: http2.SettingMaxHeaderListSize, Val: rpc.MaxHeaderBytes},
 	)

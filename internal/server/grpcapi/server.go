@@ -35,7 +35,9 @@ import (
 )
 
 const (
-	// maxCallsPerConnection is the HTTP/2 limit on concurrent calls. A client holds back the calls beyond that limit,
+	// initialCallLimit is the HTTP/2 limit on concurrent calls with which a connection starts. See updateCallLimit.
+	initialCallLimit = 1024
+	// maxCallsPerConnection is the raised limit, and that on grpc-go. A client holds back the calls beyond the limit,
 	// revocations included, so the limit exceeds what admission allows one caller. See journal/decisions/write-path.md.
 	maxCallsPerConnection = 1 << 16
 	// Static windows bound what gRPC buffers before a handler has reserved it. gRPC would
