@@ -90,12 +90,59 @@ func TestAgentEndsItsSessionStreamsBeforeTheDrain(t *testing.T) {
 }
 
 func TestAgentRestartFailsNoCaller(t *testing.T) {
+	activated := newActivatedAgent(t, "service:restarted")
+	process := activated.newCommand(t)
+	harness.RequireNoError(t, process.Start())
+	activated.requireCallsThroughRestarts(t, func() {
+		harness.RequireNoError(t, process.Process.Signal(syscall.SIGTERM))
+		harness.RequireNoError(t, process.Wait())
+		process = activated.newCommand(t)
+		harness.RequireNoError(t, process.Start())
+	})
+}
+
+// Each agent starts beside its predecessor, as the pods of the chart's DaemonSet do.
+func TestAgentTakeoverFailsNoCaller(t *testing.T) {
+	activated := newActivatedAgent(t, "service:replaced")
+	harness.RequireNoError(t, errors.Join(os.Remove(activated.httpSocket), os.Remove(activated.grpcSocket)))
+	startAgent := func() *exec.Cmd {
+		link := filepath.Join(t.TempDir(), "l")
+		process := exec.CommandContext(t.Context(), harness.GetExecutable(t), activated.arguments...)
+		process.Args = append(process.Args, "--takeover-link", link)
+		process.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+		harness.RequireNoError(t, process.Start())
+		harness.WaitUntil(t, func() error {
+			_, err := agent.GetStatus(t.Context(), agent.Address(link))
+			return err
+		})
+		return process
+	}
+	process, failedSuccessor := startAgent(), startAgent()
+	harness.RequireNoError(t, failedSuccessor.Process.Kill())
+	_ = failedSuccessor.Wait()
+	harness.WaitUntil(t, func() error {
+		_, err := agent.GetStatus(t.Context(), agent.Address(activated.httpSocket))
+		return err
+	})
+	activated.requireCallsThroughRestarts(t, func() {
+		successor := startAgent()
+		harness.RequireNoError(t, process.Process.Signal(syscall.SIGTERM))
+		harness.RequireNoError(t, process.Wait())
+		process = successor
+	})
+	privateNames, err := filepath.Glob(activated.httpSocket + ".*")
+	harness.RequireNoError(t, err)
+	testutil.RequireEqual(t, "remaining private names", len(privateNames), 1)
+}
+
+// requireCallsThroughRestarts keeps four kinds of caller busy while it calls restartAgent several times.
+func (a *activatedAgent) requireCallsThroughRestarts(t *testing.T, restartAgent func()) {
 	const restartCount, callsPerProcess = 3, 20
-	activated, check := newActivatedAgent(t, "service:restarted"), harness.NewCheckRequest(t)
-	connection, err := grpc.NewClient("unix://"+activated.grpcSocket, grpc.WithTransportCredentials(insecure.NewCredentials()))
+	check := harness.NewCheckRequest(t)
+	connection, err := grpc.NewClient("unix://"+a.grpcSocket, grpc.WithTransportCredentials(insecure.NewCredentials()))
 	harness.RequireNoError(t, err)
 	defer connection.Close()
-	newJSONClient := func() *harness.JSONClient { return harness.NewAgentJSONClient(t, agent.Address(activated.httpSocket)) }
+	newJSONClient := func() *harness.JSONClient { return harness.NewAgentJSONClient(t, agent.Address(a.httpSocket)) }
 	keptAlive, reconnecting, identity := newJSONClient(), newJSONClient(), newJSONClient()
 	reconnecting.HTTPClient.Transport.(*http.Transport).DisableKeepAlives = true
 	callsByName := map[string]func(context.Context) error{
@@ -111,8 +158,6 @@ func TestAgentRestartFailsNoCaller(t *testing.T) {
 			return err
 		},
 	}
-	process := activated.newCommand(t)
-	harness.RequireNoError(t, process.Start())
 	harness.WaitUntil(t, func() error { return callsByName["gRPC"](harness.NewContext(t)) })
 
 	var callers sync.WaitGroup
@@ -150,10 +195,7 @@ func TestAgentRestartFailsNoCaller(t *testing.T) {
 	}
 	for range restartCount {
 		waitForCalls()
-		harness.RequireNoError(t, process.Process.Signal(syscall.SIGTERM))
-		harness.RequireNoError(t, process.Wait())
-		process = activated.newCommand(t)
-		harness.RequireNoError(t, process.Start())
+		restartAgent()
 	}
 	waitForCalls()
 }

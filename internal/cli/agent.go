@@ -36,6 +36,8 @@ those of --allow-user may connect. Logs go to standard error as JSON lines.`,
 	flags.SortFlags = false
 	flags.StringVar((*string)(&options.HTTPListen), "http-listen", "/run/grantd-agent/http.sock", "Unix socket or loopback `ADDRESS` for HTTP")
 	flags.StringVar((*string)(&options.GRPCListen), "grpc-listen", "/run/grantd-agent/grpc.sock", "Unix socket or loopback `ADDRESS` for gRPC")
+	flags.StringVar(&options.TakeoverLink, "takeover-link", "",
+		"once ready, take over the sockets of a running agent, and then link `PATH` to this agent's own HTTP socket")
 	flags.StringVar(&options.MetricsListen, "metrics-listen", "", "serve only GET /metrics, without TLS or credentials, at `HOST:PORT`")
 	allowedUsers := flags.StringSlice("allow-user", nil, "admit the local `USER` with this name or ID; repeatable")
 	flags.StringArrayVar(&options.Scope, "scope", nil, "answer the checks of resources in `PATTERN` locally; repeatable")

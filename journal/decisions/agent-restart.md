@@ -11,7 +11,7 @@ is 50,000 such outages. Its metrics were reachable only from its own machine.
 |---|---|
 | **systemd keeps the sockets** | Chosen. It covers the ordinary `systemctl restart`, and new calls after a crash. New calls wait for the old process's exit and the new one's start. |
 | The agent starts its successor and passes the sockets | Not built. No call would wait, but it needs a separate reload command, and `restart` would still fail callers. |
-| The new agent renames its socket over the old one | Not built. It would suit a DaemonSet with `maxSurge`, but a successor that fails after the rename leaves the running agent unreachable. |
+| The new agent renames its socket over the old one | [Built later](../bugs/agent-update-on-kubernetes-fails-callers.md) for the DaemonSet, with hard links, so that the running agent takes the path back from a successor that fails. |
 
 Open sockets alone are not enough. The shutdown closed an HTTP/1.1 connection between two requests, and net/http drops a request that it reads after its
 `Shutdown`. So the agent first answers with `Connection: close`, until no request has arrived for 100 ms and every new connection has sent one, for at most a second.

@@ -2,10 +2,12 @@ package daemon
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"log/slog"
+	"net"
 
 	"polaris.example/grantd/client"
 	"polaris.example/grantd/internal/agent"
@@ -21,6 +23,9 @@ import (
 type AgentOptions struct {
 	Client                 client.Config
 	HTTPListen, GRPCListen agent.Address
+	// TakeoverLink, if set, lets the agent start beside another with the same sockets. Once it is
+	// ready, it takes those over, and then creates a symbolic link to its own HTTP socket at this path.
+	TakeoverLink string
 	// MetricsListen, if set, is a TCP address that serves GET /metrics to anonymous clients.
 	MetricsListen string
 	// AllowedUserIDs may connect, in addition to root and the user of this process.
@@ -83,32 +88,31 @@ func RunAgent(ctx context.Context, options AgentOptions) error {
 		return err
 	}
 	registry.RegisterAdapters(apiServer)
-	return serveAgent(ctx, apiServer, options, logger)
+	return serveAgent(ctx, apiServer, sdk, options, logger)
 }
 
-func serveAgent(ctx context.Context, apiServer *server.Server, options AgentOptions, logger *slog.Logger) error {
+func serveAgent(ctx context.Context, apiServer *server.Server, sdk *client.Client, options AgentOptions, logger *slog.Logger) error {
 	// A file mode cannot list users, so the agent's own check of each connection then decides.
 	mode := fs.FileMode(0o600)
 	if len(options.AllowedUserIDs) > 0 {
 		mode = 0o666
 	}
-	sockets, err := agent.LoadInheritedSockets()
-	if err != nil {
-		return err
-	}
-	grpcListener, err := sockets.OpenListener(ctx, options.GRPCListen, mode)
-	if err != nil {
-		return fmt.Errorf("--grpc-listen: %w", err)
+	var grpcListener, httpListener net.Listener
+	var err error
+	if options.TakeoverLink == "" {
+		if grpcListener, httpListener, err = openAgentListeners(ctx, options, mode); err != nil {
+			return err
+		}
+	} else {
+		takeover, err := newSocketTakeover(ctx, options, mode)
+		if err != nil {
+			return err
+		}
+		grpcListener, httpListener = takeover.grpcSocket.Listener, takeover.httpSocket.Listener
+		go takeover.maintainPaths(ctx, sdk.GetReadiness, logger)
 	}
 	defer grpcListener.Close()
-	httpListener, err := sockets.OpenListener(ctx, options.HTTPListen, mode)
-	if err != nil {
-		return fmt.Errorf("--http-listen: %w", err)
-	}
 	defer httpListener.Close()
-	if err := sockets.RequireAllUsed(); err != nil {
-		return err
-	}
 	if options.MetricsListen != "" {
 		stopMetrics, err := agent.StartMetricsServer(ctx, options.MetricsListen, apiServer.API.Metrics, logger)
 		if err != nil {
@@ -118,4 +122,22 @@ func serveAgent(ctx context.Context, apiServer *server.Server, options AgentOpti
 	}
 	logger.Info("listening", "grpc_address", grpcListener.Addr().String(), "http_address", httpListener.Addr().String())
 	return apiServer.Serve(ctx, grpcListener, httpListener)
+}
+
+// openAgentListeners prefers the sockets that systemd has passed.
+func openAgentListeners(ctx context.Context, options AgentOptions, mode fs.FileMode) (grpcListener, httpListener net.Listener, err error) {
+	sockets, err := agent.LoadInheritedSockets()
+	if err != nil {
+		return nil, nil, err
+	}
+	if grpcListener, err = sockets.OpenListener(ctx, options.GRPCListen, mode); err != nil {
+		return nil, nil, fmt.Errorf("--grpc-listen: %w", err)
+	}
+	if httpListener, err = sockets.OpenListener(ctx, options.HTTPListen, mode); err != nil {
+		return nil, nil, errors.Join(fmt.Errorf("--http-listen: %w", err), grpcListener.Close())
+	}
+	if err := sockets.RequireAllUsed(); err != nil {
+		return nil, nil, errors.Join(err, grpcListener.Close(), httpListener.Close())
+	}
+	return grpcListener, httpListener, nil
 }

@@ -1,4 +1,4 @@
-{{/* The fields that the sidecar and the DaemonSet's container share. */}}
+{{/* The fields that the sidecar and the DaemonSet's container share. With takesOver, the agent starts beside its predecessor. */}}
 {{- define "grantd.agentContainer" -}}
 {{- $sites := list }}
 {{- range $node := .Values.deployment.nodes }}
@@ -16,9 +16,12 @@ args:
   {{- range .Values.agent.allowedUsers }}
   - --allow-user={{ int64 . }}
   {{- end }}
+  {{- if .takesOver }}
+  - --takeover-link=/run/grantd-pod/http.sock
+  {{- end }}
 startupProbe:
   exec:
-    command: [/usr/local/bin/grantd, doctor, --agent, /run/grantd-agent/http.sock]
+    command: [/usr/local/bin/grantd, doctor, --agent, {{ if .takesOver }}/run/grantd-pod{{ else }}/run/grantd-agent{{ end }}/http.sock]
   timeoutSeconds: 5
   periodSeconds: 2
   failureThreshold: 60
@@ -26,6 +29,9 @@ resources: {{ toJson .Values.agent.resources }}
 volumeMounts:
   - {name: grantd-sockets, mountPath: /run/grantd-agent}
   - {name: grantd-credentials, mountPath: /etc/grantd-agent, readOnly: true}
+  {{- if .takesOver }}
+  - {name: grantd-pod, mountPath: /run/grantd-pod}
+  {{- end }}
 {{- end }}
 
 {{- define "grantd.agentCredentials" -}}

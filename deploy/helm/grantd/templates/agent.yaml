@@ -33,6 +33,9 @@ metadata:
   namespace: {{ quote $daemonSetNamespace }}
   labels: {{ include "grantd.agentLabels" . }}
 spec:
+  # A new agent takes over the sockets before the old one stops.
+  updateStrategy:
+    rollingUpdate: {maxSurge: 1, maxUnavailable: 0}
   selector:
     matchLabels: {{ include "grantd.agentLabels" . }}
   template:
@@ -46,11 +49,12 @@ spec:
       nodeSelector: {{ toJson $daemonSet.nodeSelector }}
       tolerations: {{ toJson $daemonSet.tolerations }}
       containers:
-        - {{ include "grantd.agentContainer" . | indent 10 | trim }}
+        - {{ include "grantd.agentContainer" (merge (dict "takesOver" true) .) | indent 10 | trim }}
           # Only root can write to a directory that the kubelet creates.
           securityContext: {runAsUser: 0, {{ include "grantd.containerSecurity" . }}}
       volumes:
         - name: grantd-sockets
           hostPath: {path: {{ quote $daemonSet.socketDirectory }}, type: DirectoryOrCreate}
+        - {name: grantd-pod, emptyDir: {medium: Memory}}
         - {{ include "grantd.agentCredentials" . | indent 10 | trim }}
 {{- end }}
