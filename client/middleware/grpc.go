@@ -152,16 +152,28 @@ func (s *checkedStream) transferInSession(transfer func(message any) error, mess
 
 func (s *checkedStream) repeatCheck() error {
 	if s.refusal.Load() == nil {
-		_, refusal := authorizeQuery(s.ctx, s.checker, s.query)
-		// While one grant takes over from another, neither is certain. The session ends if none does.
-		for refusal != nil && refusal.Reason == client.ValidityUncertain.String() && s.ctx.Err() == nil {
-			time.Sleep(uncertainCheckInterval)
-			_, refusal = authorizeQuery(s.ctx, s.checker, s.query)
-		}
-		s.refusal.CompareAndSwap(nil, refusal)
+		s.refusal.CompareAndSwap(nil, s.waitForDecision())
 	}
 	if refusal := s.refusal.Load(); refusal != nil {
 		return cmp.Or(findRefusal(s.ctx), refusal)
 	}
 	return nil
+}
+
+// waitForDecision repeats the check while its interval may contain a boundary at which the access continues. While one grant
+// takes over from another, neither is certain. Between two memberships that a deny rule excepts, that rule denies.
+func (s *checkedStream) waitForDecision() *client.Error {
+	var ruleDenialLatest time.Time
+	for {
+		decision, refusal := authorizeQuery(s.ctx, s.checker, s.query)
+		if decision.Reason == client.DeniedByRule && ruleDenialLatest.IsZero() {
+			ruleDenialLatest = decision.Latest
+		}
+		isAtBoundary := decision.Reason == client.ValidityUncertain ||
+			decision.Reason == client.DeniedByRule && decision.Earliest.Before(ruleDenialLatest)
+		if !isAtBoundary || s.ctx.Err() != nil {
+			return refusal
+		}
+		time.Sleep(uncertainCheckInterval)
+	}
 }

@@ -261,3 +261,33 @@ func TestStreamWaitsWhileAnotherGrantTakesOver(t *testing.T) {
 	}))
 	testutil.RequireEqual(t, "the checks that remain uncertain", checker.uncertainCount, 0)
 }
+
+// boundaryChecker answers DENIED_BY_RULE to the next denialCount checks, whose intervals are 3 s wide and start 1 s apart.
+type boundaryChecker struct {
+	revocableChecker
+	denialCount, checkCount int
+}
+
+func (c *boundaryChecker) Check(ctx context.Context, query client.Query) (client.Decision, error) {
+	if c.checkCount++; c.denialCount > 0 {
+		c.denialCount--
+		earliest := time.Unix(int64(c.checkCount), 0)
+		return client.Decision{Reason: client.DeniedByRule, Earliest: earliest, Latest: earliest.Add(3 * time.Second)}, nil
+	}
+	return c.revocableChecker.Check(ctx, query)
+}
+
+// The fourth denial is the first whose interval follows that of the first.
+func TestStreamWaitsAtTheBoundaryBetweenTwoExemptions(t *testing.T) {
+	for denialCount, isSent := range map[int]bool{3: true, 4: false} {
+		checker := &boundaryChecker{revocableChecker: make(revocableChecker, 1)}
+		interceptCall := middleware.NewStreamInterceptor(checker, func(context.Context, string, any) (client.Query, error) {
+			return client.Query{}, nil
+		})
+		err := interceptCall(nil, idleStream{t: t}, &grpc.StreamServerInfo{}, func(_ any, stream grpc.ServerStream) error {
+			checker.denialCount = denialCount
+			return stream.SendMsg(1)
+		})
+		testutil.RequireEqual(t, "the message is sent", err == nil, isSent)
+	}
+}
