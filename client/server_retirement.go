@@ -37,6 +37,15 @@ func (s *retirementSet) setList(senderKey []byte, retirements []*pb.ServerKeyRet
 	}
 }
 
+// ListRetirements returns the retirements of server keys that the client was given or has received, for a later
+// Config.Retirements. They can repeat, and are not verified yet. They must not be modified.
+func (c *Client) ListRetirements() (all []*pb.ServerKeyRetirement) {
+	for _, retirements := range c.retirements.listsBySender.Range {
+		all = append(all, retirements.([]*pb.ServerKeyRetirement)...)
+	}
+	return all
+}
+
 // refuseRetiredServers returns a copy of config whose handshakes fail for a retired key.
 func (s *retirementSet) refuseRetiredServers(config *tls.Config) *tls.Config {
 	result := config.Clone()

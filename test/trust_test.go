@@ -5,6 +5,7 @@ package test
 import (
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -199,6 +200,22 @@ func TestClientsRefuseTheServerKeyOfAMachineThatWasReplacedWithoutAQuorum(t *tes
 	d.startMachine("former a1", oldDirectory)
 	oldAddress := description.Nodes[0].GRPCAddress
 	d.waitForCommand(2, "is retired", "node", "list", "--endpoint", oldAddress)
+	// A command without the directory stores the retirement that another node has sent to an earlier command.
+	configDirectory := t.TempDir()
+	runCommand := func(address string, arguments ...string) string {
+		command := exec.CommandContext(t.Context(), harness.GetExecutable(t), append(arguments, "--endpoint", address,
+			"--ca-file", description.CAFile, "--cert-file", description.Admin.CertFile, "--key-file", description.Admin.KeyFile)...)
+		command.Env = append(os.Environ(), "XDG_CONFIG_HOME="+configDirectory)
+		output, _ := command.CombinedOutput()
+		return string(output)
+	}
+	harness.WaitUntil(t, func() error {
+		runCommand(description.Nodes[2].GRPCAddress, "check", "user:alice", "read", "reports")
+		if output := runCommand(oldAddress, "node", "list"); !strings.Contains(output, "is retired") {
+			return fmt.Errorf("the output for the former machine is %q, expected a retired key", output)
+		}
+		return nil
+	})
 	// The clients without discovery get the retirement on a direct stream and on a gRPC stream.
 	var clients []*client.Client
 	for index := range 3 {

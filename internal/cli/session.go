@@ -13,6 +13,7 @@ import (
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/ops/admin"
 	"polaris.example/grantd/internal/ops/deployment"
+	"polaris.example/grantd/internal/ops/login"
 )
 
 // session is what a client command works with.
@@ -25,6 +26,8 @@ type session struct {
 	isSingleNode bool
 	// certFile is empty for a caller with a token.
 	certFile string
+	// retirements is empty for a command whose deployment directory has a trust record.
+	retirements login.RetirementStore
 }
 
 func (f *connectionFlags) openSession(output printer) (*session, error) {
@@ -61,14 +64,20 @@ func (f *connectionFlags) openConfiguredSession(output printer, base client.Conf
 	}
 	files := deployment.Deployment(cmp.Or(f.directory, implicitDirectory))
 	// A damaged template.json must not prevent a revocation. The commands that need the file report it.
-	if record, err := files.LoadTrustRecord(); err == nil {
+	var retirements login.RetirementStore
+	if record, err := files.LoadTrustRecord(); err == nil && record != nil {
 		base.Retirements = record.GetRetirements()
+	} else if !f.isPlaintext {
+		retirements = login.OpenRetirementStore(cmp.Or(f.caFile, description.CAFile))
+		base.Retirements = retirements.LoadRetirements()
 	}
 	cluster, err := admin.OpenCluster(base, targets, files)
 	if err != nil {
 		return nil, err
 	}
-	return &session{printer: output, cluster: cluster, client: cluster.Client, isSingleNode: f.node != "", certFile: certFile}, nil
+	return &session{
+		printer: output, cluster: cluster, client: cluster.Client, isSingleNode: f.node != "", certFile: certFile, retirements: retirements,
+	}, nil
 }
 
 // configureSecurity sets the TLS configuration and the token of target, and returns the path of the caller's certificate, if any.
@@ -111,7 +120,10 @@ func newClientCommand(command *cobra.Command, run func(context.Context, *session
 		if err != nil {
 			return err
 		}
-		defer s.client.Close()
+		defer func() {
+			_ = s.client.Close()
+			s.retirements.SaveRetirements(s.client.ListRetirements())
+		}()
 		// An interrupted write then reports its operation ID.
 		ctx, stop := withStopSignals(command)
 		defer stop()
