@@ -4,6 +4,8 @@ package adapters
 
 import (
 	"net/http"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -70,6 +72,15 @@ func (f *fixture) requireDenyRulesReachObjects(s *apiServer) {
 	f.revokeGrant(collectionGrantID)
 
 	defer f.revokeGrant(f.grantAccess("kubernetes/prod/**", "*"))
+	for name, manifest := range map[string]string{
+		"namespace.json": `{"apiVersion": "v1", "kind": "Namespace", "metadata": {"name": "new"}}`,
+		"configmap.json": `{"apiVersion": "v1", "kind": "ConfigMap", "metadata": {"name": "new", "namespace": "shop"}}`,
+	} {
+		harness.RequireNoError(f.t, os.WriteFile(filepath.Join(s.Directory, name), []byte(manifest), 0o600))
+	}
+	listCreations := func(manifest string) []string {
+		return []string{"create --validate=false --filename " + manifest, "apply --server-side --validate=false --filename " + manifest}
+	}
 	for _, test := range []struct {
 		resource, action string
 		denied, allowed  []string
@@ -94,6 +105,10 @@ func (f *fixture) requireDenyRulesReachObjects(s *apiServer) {
 			shop + "/pods/web/**", "delete",
 			[]string{"create --filename kubeconfig --raw /api/v1/namespaces/shop/pods/web/eviction"}, []string{proxyCommand + "pods/web/status"},
 		},
+		{"kubernetes/prod/cluster/namespaces", "create", listCreations("namespace.json"), nil},
+		{"kubernetes/prod/cluster/namespaces/new", "create", listCreations("namespace.json"), nil},
+		{"kubernetes/prod/namespaces/new/**", "*", listCreations("namespace.json"), []string{"create configmap a --namespace shop"}},
+		{shop + "/configmaps", "create", listCreations("configmap.json"), []string{"create namespace other"}},
 		{shop + "/namespaces/shop", "get", []string{"delete --raw /api/v1/namespaces/shop?dryRun=All"}, []string{"get pods --namespace shop"}},
 		{shop + "/events/**", "get", []string{"get events.events.k8s.io --namespace shop"}, []string{"get events --namespace default"}},
 		{

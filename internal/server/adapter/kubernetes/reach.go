@@ -56,9 +56,8 @@ func mapReach(root string, attributes *resourceAttributes) (reach model.Reach) {
 		reach.Resources = listObjectPatterns(root, attributes)
 	case verb == "deletecollection":
 		reach.Resources = append(listObjectPatterns(root, attributes), listContainedPatterns(root, attributes)...)
-	case verb == "create" && attributes.Name == "":
-		// The name is in the request's body, which a review lacks.
-		reach.Resources = []string{mapResource(root, attributes) + "/" + model.AnySegment}
+	case verb == "create":
+		reach.Resources = listCreationPatterns(root, attributes)
 	case verb == "delete" && attributes.Name != "":
 		reach.Resources = listContainedPatterns(root, attributes)
 		if attributes.Resource == "namespaces" {
@@ -69,6 +68,20 @@ func mapReach(root string, attributes *resourceAttributes) (reach model.Reach) {
 		reach.Actions = append(reach.Actions, mapAction(&object))
 	}
 	return reach
+}
+
+// listCreationPatterns returns the resources that the other way of creating an object names. The review of a POST has only
+// the collection, because the name is in the request's body. That of a server-side apply has the name, and a namespace is then its own namespace.
+func listCreationPatterns(root string, attributes *resourceAttributes) []string {
+	collection, name := withName(attributes, ""), model.AnySegment
+	if attributes.Name != "" {
+		name = mapping.EscapeSegment(attributes.Name)
+	}
+	var patterns []string
+	if attributes.Group == "" && attributes.Resource == "namespaces" {
+		collection.Namespace, patterns = "", []string{root + "/namespaces/" + name + "/namespaces/" + name}
+	}
+	return append(patterns, mapResource(root, collection), mapResource(root, collection)+"/"+name)
 }
 
 // listContainedPatterns returns the patterns of the objects that Kubernetes deletes with a namespace or a custom resource's definition.
