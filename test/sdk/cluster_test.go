@@ -57,7 +57,9 @@ func TestPackages(t *testing.T) {
 			t.Run("the test server has callers and time", f.testTestServer)
 			t.Run("a minted ID is replaceable", f.testMintedIDIsReplaceable)
 			t.Run("a response ends with its access", f.testResponseEndsWithItsAccess)
+			t.Run("a response crosses a boundary of memberships", f.testResponseCrossesABoundaryOfMemberships)
 			if f.name == "java" {
+				t.Run("an asynchronous redirect ends with its access", f.testAsynchronousRedirectEndsWithItsAccess)
 				t.Run("a WebSocket ends with its access", f.testWebSocketEndsWithItsAccess)
 			}
 			t.Run("the middleware protects the service", f.testMiddleware)

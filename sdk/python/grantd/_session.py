@@ -26,6 +26,10 @@ logger = logging.getLogger("grantd")
 Outcome = CheckResponse | GrantdError
 
 
+def parse_time(timestamp: object) -> datetime:
+    return datetime.fromisoformat(str(timestamp))
+
+
 class Session:
     """The access of one request. on_end gets the last refusal, or None if no check was answered."""
 
@@ -35,11 +39,19 @@ class Session:
 
     def accept_allow(self, decision: CheckResponse, sent_at: float) -> None:
         """sent_at is the value of time.monotonic before the check that gave decision."""
-        remaining = datetime.fromisoformat(str(decision["expires_at"])) - datetime.fromisoformat(str(decision["interval"]["latest"]))
+        self._expires_at = parse_time(decision["expires_at"])
+        remaining = self._expires_at - parse_time(decision["interval"]["latest"])
         self.deadline = sent_at + min(GRACE_SECONDS, remaining.total_seconds() + TAKEOVER_SECONDS)
         self.sent_at, self.missed_tick_count = sent_at, 0
         self.refusal: GrantdError | None = None
         self._changed.set()
+
+    def is_final(self, refusal: GrantdError) -> bool:
+        """A deny rule also denies while the decision interval contains the boundary between two memberships that it excepts."""
+        if isinstance(refusal, DeniedError) and refusal.reason == "DENIED_BY_RULE":
+            interval = refusal.decision["interval"]
+            return not parse_time(interval["earliest"]) <= self._expires_at <= parse_time(interval["latest"])
+        return isinstance(refusal, DeniedError | RefusedError) and refusal.reason != "VALIDITY_UNCERTAIN"
 
     def stop_waiting(self) -> None:
         self._is_stopped = True
@@ -95,7 +107,7 @@ class SessionPoller:
                 session.accept_allow(outcome, sent_at)
                 continue
             session.refusal = refusal = outcome if isinstance(outcome, GrantdError) else DeniedError(outcome)
-            if isinstance(refusal, DeniedError | RefusedError) and refusal.reason != "VALIDITY_UNCERTAIN":
+            if session.is_final(refusal):
                 self._end_session(session)
 
     def _send_checks(self, checks: list[CheckRequest]) -> Sequence[Outcome]:

@@ -20,6 +20,8 @@ export class Session {
   sentAt = 0;
   deadline = 0;
   missedTickCount = 0;
+  /** The end of the last allow, in milliseconds since 1970. */
+  #expiresAt = 0;
   #waiters: { minSentAt: number; resolve: () => void }[] = [];
 
   constructor(
@@ -29,11 +31,20 @@ export class Session {
 
   /** sentAt precedes the check that gave decision. */
   acceptAllow(decision: CheckResponse, sentAt: number): void {
-    const remainingMs = Date.parse(String(decision.expires_at)) - Date.parse(String(decision.interval?.latest));
+    this.#expiresAt = Date.parse(String(decision.expires_at));
+    const remainingMs = this.#expiresAt - Date.parse(String(decision.interval?.latest));
     this.deadline = sentAt + Math.min(gracePeriodMs, remainingMs + takeoverMs);
     this.sentAt = sentAt;
     this.missedTickCount = 0;
     this.releaseWaiters(sentAt);
+  }
+
+  /** A deny rule also denies while the decision interval contains the boundary between two memberships that it excepts. */
+  isFinal({ reason, interval }: CheckResponse): boolean {
+    if (reason === "DENIED_BY_RULE") {
+      return !(Date.parse(String(interval?.earliest)) <= this.#expiresAt && this.#expiresAt <= Date.parse(String(interval?.latest)));
+    }
+    return reason !== "VALIDITY_UNCERTAIN";
   }
 
   /** Returns undefined if the last allow is recent. Otherwise the promise resolves after a new one, or once the session has left its poller. */
@@ -104,7 +115,7 @@ export class SessionPoller {
           const decision = results[index];
           if (decision?.allowed === true) {
             session.acceptAllow(decision, sentAt);
-          } else if (decision?.reason !== "VALIDITY_UNCERTAIN") {
+          } else if (!decision || session.isFinal(decision)) {
             this.#endSession(session);
           }
         }

@@ -30,6 +30,7 @@ import java.time.Instant;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
@@ -104,6 +105,14 @@ public final class Service extends HttpServlet {
   protected void doGet(HttpServletRequest request, HttpServletResponse response) throws IOException {
     if (request.getServletPath().equals("/message-count")) {
       response.getWriter().print(MESSAGE_COUNT);
+      return;
+    }
+    if (request.getServletPath().equals("/async/redirect")) {
+      AsyncContext context = request.startAsync();
+      CompletableFuture.runAsync(() -> {
+        response.setStatus(HttpServletResponse.SC_SEE_OTHER);
+        response.setHeader("Location", "/message-count");
+      }, CompletableFuture.delayedExecutor(600, TimeUnit.MILLISECONDS)).whenComplete((result, failure) -> context.complete());
       return;
     }
     if (request.getServletPath().equals("/async/stream")) {

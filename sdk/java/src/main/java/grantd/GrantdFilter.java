@@ -11,6 +11,7 @@ import jakarta.servlet.ServletOutputStream;
 import jakarta.servlet.ServletRequest;
 import jakarta.servlet.ServletResponse;
 import jakarta.servlet.WriteListener;
+import jakarta.servlet.http.Cookie;
 import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletRequestWrapper;
 import jakarta.servlet.http.HttpServletResponse;
@@ -22,6 +23,9 @@ import java.io.FilterReader;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
 import java.util.Collection;
 import java.util.Enumeration;
 import java.util.Map;
@@ -94,11 +98,11 @@ public final class GrantdFilter implements Filter {
 
   /** A request whose reads throw the refusal of a session once that has ended. They check after the data has arrived. */
   private static final class GuardedRequest extends HttpServletRequestWrapper {
-    private final ServletResponse response;
+    private final GuardedResponse response;
     private final Session session;
     private BufferedReader reader;
 
-    GuardedRequest(HttpServletRequest request, ServletResponse response, Session session) {
+    GuardedRequest(HttpServletRequest request, GuardedResponse response, Session session) {
       super(request);
       this.response = response;
       this.session = session;
@@ -108,6 +112,30 @@ public final class GrantdFilter implements Filter {
     @Override
     public AsyncContext startAsync() {
       return startAsync(this, response);
+    }
+
+    @Override
+    public AsyncContext startAsync(ServletRequest asyncRequest, ServletResponse asyncResponse) {
+      return guardCompletion(super.startAsync(asyncRequest, asyncResponse));
+    }
+
+    @Override
+    public AsyncContext getAsyncContext() {
+      return guardCompletion(super.getAsyncContext());
+    }
+
+    private AsyncContext guardCompletion(AsyncContext context) {
+      InvocationHandler handler = (proxy, method, arguments) -> {
+        if (method.getName().equals("complete")) {
+          response.replaceIfRefused();
+        }
+        try {
+          return method.invoke(context, arguments);
+        } catch (InvocationTargetException wrapper) {
+          throw wrapper.getCause();
+        }
+      };
+      return (AsyncContext) Proxy.newProxyInstance(AsyncContext.class.getClassLoader(), new Class<?>[] {AsyncContext.class}, handler);
     }
 
     @Override
@@ -225,6 +253,18 @@ public final class GrantdFilter implements Filter {
       this.session = session;
     }
 
+    /** Replaces a response that has not been sent by the status of the refusal, if the access has ended. */
+    void replaceIfRefused() {
+      try {
+        if (!isCommitted()) {
+          session.requireAccess();
+        }
+      } catch (GrantdException refusal) {
+        reset();
+        super.setStatus(GrantdFilter.getStatus(refusal));
+      }
+    }
+
     private void writeChunks(int offset, int length, int maxChunkLength, ChunkWriter writer) throws IOException {
       for (int remaining = length; remaining > 0; remaining -= maxChunkLength) {
         session.requireAccess();
@@ -236,6 +276,36 @@ public final class GrantdFilter implements Filter {
     public void flushBuffer() throws IOException {
       session.requireAccess();
       super.flushBuffer();
+    }
+
+    @Override
+    public void setStatus(int status) {
+      session.requireAccess();
+      super.setStatus(status);
+    }
+
+    @Override
+    public void setHeader(String name, String value) {
+      session.requireAccess();
+      super.setHeader(name, value);
+    }
+
+    @Override
+    public void addHeader(String name, String value) {
+      session.requireAccess();
+      super.addHeader(name, value);
+    }
+
+    @Override
+    public void addCookie(Cookie cookie) {
+      session.requireAccess();
+      super.addCookie(cookie);
+    }
+
+    @Override
+    public void sendError(int status, String message) throws IOException {
+      session.requireAccess();
+      super.sendError(status, message);
     }
 
     @Override

@@ -3,6 +3,7 @@ package grantd;
 import grantd.messages.CheckRequest;
 import grantd.messages.CheckResponse;
 import java.time.Duration;
+import java.time.Instant;
 
 /** The access of one request. It repeats the request's check when the last allow is too old. */
 final class Session {
@@ -19,6 +20,7 @@ final class Session {
   /** These two are values of System.nanoTime. */
   private long nextCheckAt;
   private long deadline;
+  private Instant expiresAt;
   private GrantdException refusal;
 
   /** Throws a GrantdException unless check allows. */
@@ -31,7 +33,8 @@ final class Session {
   private CheckResponse renewAllow() {
     long sentAt = System.nanoTime();
     CheckResponse decision = client.requireAccess(check);
-    Duration remaining = Duration.between(decision.getInterval().getLatest(), decision.getExpiresAt()).plus(TAKEOVER_PERIOD);
+    expiresAt = decision.getExpiresAt();
+    Duration remaining = Duration.between(decision.getInterval().getLatest(), expiresAt).plus(TAKEOVER_PERIOD);
     deadline = sentAt + (remaining.compareTo(GRACE_PERIOD) < 0 ? remaining : GRACE_PERIOD).toNanos();
     nextCheckAt = sentAt + CHECK_INTERVAL_NANOS;
     return decision;
@@ -61,13 +64,21 @@ final class Session {
     return deadline - System.nanoTime();
   }
 
+  /** A deny rule also denies while the decision interval contains the boundary between two memberships that it excepts. */
+  private boolean isFinal(GrantdException exception) {
+    if (exception instanceof DeniedException denial && denial.getReason().equals("DENIED_BY_RULE")) {
+      CheckResponse decision = denial.getDecision();
+      return expiresAt.isBefore(decision.getInterval().getEarliest()) || expiresAt.isAfter(decision.getInterval().getLatest());
+    }
+    return !(exception instanceof UnavailableException || exception.getReason().equals("VALIDITY_UNCERTAIN"));
+  }
+
   private void repeatCheck() {
     try {
       renewAllow();
     } catch (GrantdException exception) {
-      boolean isUndecided = exception instanceof UnavailableException || exception.getReason().equals("VALIDITY_UNCERTAIN");
       long now = System.nanoTime();
-      if (isUndecided && deadline - now > 0) {
+      if (!isFinal(exception) && deadline - now > 0) {
         nextCheckAt = now + Math.min(RETRY_NANOS, deadline - now);
       } else {
         refusal = exception;
