@@ -24,6 +24,10 @@ func (c *console) revokeSessionToken(request *http.Request) error {
 	if failure == nil || failure.Reason == apierror.Unauthenticated && failure.Metadata[apierror.MetadataSuspendedSubject] == "" {
 		return nil
 	}
-	return apierror.New(apierror.Unauthenticated,
+	reason := apierror.Unauthenticated
+	if failure.IsRetryable() {
+		reason = failure.Reason // With the status 503, a proxy repeats the request and its cookies at another node.
+	}
+	return apierror.New(reason,
 		"This browser is signed out, but a copy of its session would work until it expires: %s", failure.Message)
 }

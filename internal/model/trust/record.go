@@ -126,7 +126,9 @@ func SetNodes(next *pb.TrustRecord, nodes []*pb.Node, floor model.Time) {
 
 // ApplyReport records the keys that a node has found in its files, at the time floor. It reports whether that has changed next.
 // keepsRemovals and keepsRetired are whether the cluster format has the rules PromotionKeepsAuthorityRemovals and RetirementsAreKept.
-func ApplyReport(next *pb.TrustRecord, report *pb.ReportNodeKeysRequest, floor model.Time, keepsRemovals, keepsRetired bool) (isChanged bool) {
+func ApplyReport(
+	next *pb.TrustRecord, report *pb.ReportNodeKeysRequest, floor model.Time, keepsRemovals, keepsRetired bool,
+) (isChanged bool) {
 	previous := proto.CloneOf(next)
 	AddServerKey(next, report.GetNode(), report.GetServerKey())
 	if FindNode(next, report.GetNode()).GetVoter() {

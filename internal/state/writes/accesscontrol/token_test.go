@@ -90,7 +90,8 @@ func TestSignOutBeyondTheLimitRevokesTheSubjectsEarlierTokens(t *testing.T) {
 		for _, caller := range []*wire.Caller{ofOtherSubject, later, shortLived, statetest.NewCaller("alice")} {
 			statetest.RequireReason(t, policy.AuthenticateByFloor(caller, f.Now), statetest.Succeeded)
 		}
-		testutil.RequireEqual(t, "the stored tokens", policy.Tokens.CountRevokedTokens("alice", model.MinTime), accesscontrol.MaxRevokedTokenCount)
+		storedCount := policy.Tokens.CountRevokedTokens("alice", model.MinTime)
+		testutil.RequireEqual(t, "the stored tokens", storedCount, accesscontrol.MaxRevokedTokenCount)
 		f.ReopenMachine(state.Options{})
 	}
 }

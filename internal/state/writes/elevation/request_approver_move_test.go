@@ -15,7 +15,8 @@ import (
 // ">" moves it in one write, and "wait" outlasts the purge.
 func TestApprovalCountsWhileItsApproverStaysInTheGroup(t *testing.T) {
 	for history, isCounted := range map[string]bool{
-		">sre": true, "+sre -dba +dba -sre": true, "+sre -dba +dba xsre": true, "+sre -dba wait": true, "+sre -dba +dba -sre +sre -dba wait": true,
+		">sre": true, "+sre -dba +dba -sre": true, "+sre -dba +dba xsre": true,
+		"+sre -dba wait": true, "+sre -dba +dba -sre +sre -dba wait": true,
 		"-dba +sre +dba -sre": false, "+sre -dba -sre +dba": false, "+sre -dba -sre +dba +sre -dba": false, "+sre -dba -sre +sre wait": false,
 	} {
 		f, request := newApprovalByTeamMember(t, migration.LatestFormat)

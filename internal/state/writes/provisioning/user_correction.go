@@ -67,7 +67,9 @@ func areOfConcurrentUsers(e *execution.Context, subjects []string, externalIDKey
 func followLinks(e *execution.Context, person *pb.Person, subjects []string, links []tables.Link) []string {
 	for {
 		reached, _ := splitPerson(e, person, subjects)
-		index := slices.IndexFunc(links, func(link tables.Link) bool { return hasSubject(e, reached, link[0]) != hasSubject(e, reached, link[1]) })
+		index := slices.IndexFunc(links, func(link tables.Link) bool {
+			return hasSubject(e, reached, link[0]) != hasSubject(e, reached, link[1])
+		})
 		if index < 0 {
 			return tables.ListPersonSubjects(reached)
 		}
