@@ -4,5 +4,5 @@ Found by a model that tested the clients of version 0.6.0.
 
 - **Symptom.** The status 303 and its `Location` arrived 3.4 s after a revoke.
 - **Cause.** The filter checked only in the writes of a body, and when a synchronous servlet returned.
-- **Fix.** It also checks when the servlet sets the status, a header or a cookie. `complete` replaces a response that has not been sent by the refusal.
+- **Fix.** It also checks when the servlet sets the status, a header or a cookie, and in `complete`. A response that has not been sent is then replaced by the refusal. A first version threw there, and the servlet never completed.
 - **Test.** `TestPackages` ("an asynchronous redirect ends with its access")

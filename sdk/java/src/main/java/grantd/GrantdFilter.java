@@ -253,15 +253,20 @@ public final class GrantdFilter implements Filter {
       this.session = session;
     }
 
-    /** Replaces a response that has not been sent by the status of the refusal, if the access has ended. */
-    void replaceIfRefused() {
+    /**
+     * Replaces a response that has not been sent by the status of the refusal if the access has ended, and reports whether it did.
+     * It does not throw, because a servlet that only sets headers expects no exception, and would not complete its response.
+     */
+    boolean replaceIfRefused() {
       try {
         if (!isCommitted()) {
           session.requireAccess();
         }
+        return false;
       } catch (GrantdException refusal) {
         reset();
         super.setStatus(GrantdFilter.getStatus(refusal));
+        return true;
       }
     }
 
@@ -280,32 +285,37 @@ public final class GrantdFilter implements Filter {
 
     @Override
     public void setStatus(int status) {
-      session.requireAccess();
-      super.setStatus(status);
+      if (!replaceIfRefused()) {
+        super.setStatus(status);
+      }
     }
 
     @Override
     public void setHeader(String name, String value) {
-      session.requireAccess();
-      super.setHeader(name, value);
+      if (!replaceIfRefused()) {
+        super.setHeader(name, value);
+      }
     }
 
     @Override
     public void addHeader(String name, String value) {
-      session.requireAccess();
-      super.addHeader(name, value);
+      if (!replaceIfRefused()) {
+        super.addHeader(name, value);
+      }
     }
 
     @Override
     public void addCookie(Cookie cookie) {
-      session.requireAccess();
-      super.addCookie(cookie);
+      if (!replaceIfRefused()) {
+        super.addCookie(cookie);
+      }
     }
 
     @Override
     public void sendError(int status, String message) throws IOException {
-      session.requireAccess();
-      super.sendError(status, message);
+      if (!replaceIfRefused()) {
+        super.sendError(status, message);
+      }
     }
 
     @Override
