@@ -344,8 +344,10 @@ type BackwardStep struct {
 	PreviousSizeNanos int64 `protobuf:"varint,4,opt,name=previous_size_nanos,json=previousSizeNanos,proto3" json:"previous_size_nanos,omitempty"`
 	// The lower bound of the witness's last admitted answer, advanced to the present, or 0.
 	WitnessEarliestUnixNanos int64 `protobuf:"fixed64,5,opt,name=witness_earliest_unix_nanos,json=witnessEarliestUnixNanos,proto3" json:"witness_earliest_unix_nanos,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	// True if a correction has left the baseline behind the witness, by freezes during the step.
+	BaselineLagging bool `protobuf:"varint,6,opt,name=baseline_lagging,json=baselineLagging,proto3" json:"baseline_lagging,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *BackwardStep) Reset() {
@@ -411,6 +413,13 @@ func (x *BackwardStep) GetWitnessEarliestUnixNanos() int64 {
 		return x.WitnessEarliestUnixNanos
 	}
 	return 0
+}
+
+func (x *BackwardStep) GetBaselineLagging() bool {
+	if x != nil {
+		return x.BaselineLagging
+	}
+	return false
 }
 
 // SavedBaseline is the baseline when one boot of the local witness showed counter_nanos.
@@ -565,7 +574,7 @@ const file_grantd_wire_v1_clock_proto_rawDesc = "" +
 	"\x11latest_unix_nanos\x18\x02 \x01(\x10R\x0flatestUnixNanos\x12 \n" +
 	"\vprovisional\x18\x03 \x01(\bR\vprovisional\x12A\n" +
 	"\rbackward_step\x18\x04 \x01(\v2\x1c.grantd.wire.v1.BackwardStepR\fbackwardStep\x127\n" +
-	"\x18shared_latest_unix_nanos\x18\x05 \x01(\x10R\x15sharedLatestUnixNanos\"\xd5\x01\n" +
+	"\x18shared_latest_unix_nanos\x18\x05 \x01(\x10R\x15sharedLatestUnixNanos\"\x80\x02\n" +
 	"\fBackwardStep\x12\x1d\n" +
 	"\n" +
 	"size_nanos\x18\x01 \x01(\x03R\tsizeNanos\x12\x1f\n" +
@@ -573,7 +582,8 @@ const file_grantd_wire_v1_clock_proto_rawDesc = "" +
 	"widthNanos\x12\x16\n" +
 	"\x06common\x18\x03 \x01(\bR\x06common\x12.\n" +
 	"\x13previous_size_nanos\x18\x04 \x01(\x03R\x11previousSizeNanos\x12=\n" +
-	"\x1bwitness_earliest_unix_nanos\x18\x05 \x01(\x10R\x18witnessEarliestUnixNanos\"\xca\x03\n" +
+	"\x1bwitness_earliest_unix_nanos\x18\x05 \x01(\x10R\x18witnessEarliestUnixNanos\x12)\n" +
+	"\x10baseline_lagging\x18\x06 \x01(\bR\x0fbaselineLagging\"\xca\x03\n" +
 	"\rSavedBaseline\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12#\n" +
 	"\rcounter_nanos\x18\x02 \x01(\x03R\fcounterNanos\x124\n" +

@@ -319,6 +319,16 @@ func (m *BackwardStep) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BaselineLagging {
+		i--
+		if m.BaselineLagging {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.WitnessEarliestUnixNanos != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.WitnessEarliestUnixNanos))
@@ -591,6 +601,9 @@ func (m *BackwardStep) SizeVT() (n int) {
 	}
 	if m.WitnessEarliestUnixNanos != 0 {
 		n += 9
+	}
+	if m.BaselineLagging {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1372,6 +1385,26 @@ func (m *BackwardStep) UnmarshalVT(dAtA []byte) error {
 			}
 			m.WitnessEarliestUnixNanos = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BaselineLagging", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.BaselineLagging = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -9,5 +9,5 @@
 - **What failed first.** Measuring the step only in valid estimates missed the time in which the witnesses are below the floor. Relying on a baseline that is wholly ahead to refute a jump failed after repeated moves, which each lose a transit time.
   Three voters that froze together moved a running voter's baseline back, so no baseline moves back during the step.
 - **Cost.** A slewed correction looks like many short freezes, so it ends the cover only with `accept-time`. Until then, checks up to the size of the step before an expiry are uncertain. `Baseline` has a new field, which earlier versions ignore.
-- **Remains.** Three voters that freeze together for about the size of the step, and then hear no other voter for over 1 s, see the same as a correction while a site is down.
+- **Later.** [Three voters that froze together](joint-freeze-ends-covered-step-back.md) still took that for a correction.
 - **Tests.** `TestFreezesInTurnEndNoCoverOfABackwardStep`, `TestFreezeAcrossABackwardStepIsRepaired`, `TestCorrectionEndsTheCoverOfABackwardStep`, `TestNewProcessRetainsABackwardStep`, and three mutants.

@@ -5,5 +5,5 @@
 - **Cause.** A replica measured a step only against its own baseline, which had lost the freezes.
 - **Fix.** A jump back of the witness adds to the retained step, and the replica refuses once the sum exceeds 2 s. For 10 s after such a jump or an outage of its witness, it also takes the true time that another voter's common step implies (`followVoterSteps`).
 - **Cost.** Small forward jumps are not subtracted, so a witness that oscillates or slews during a covered step can bring the sum over 2 s. That takes `accept-time`.
-- **Remains.** [The baselines still lag after a correction](lagging-baselines-hide-step-back.md).
+- **Later.** [The baselines that still lag after a correction](lagging-baselines-hide-step-back.md) hid another step.
 - **Tests.** `TestLateWitnessFollowsABackwardStepAfterFreezes`, `TestBackwardStepsSumAcrossFreezes` and two mutants.

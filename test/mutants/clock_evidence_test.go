@@ -163,4 +163,25 @@ var manyClockFaultMutants = []mutant{
 		scenario:        "TestOldEvidenceOfTwoFrozenVotersConfirmsNoWrongWitnessOfAThird",
 		expectedFailure: `does not contain true time`,
 	},
+	{
+		name:            "a correction needs no confirmation",
+		edits:           []edit{{backwardStepFile, "voters.countVoters(mayRefute) > 0", "voters.countVoters(mayRefute) < 0"}},
+		scenario:        "TestJointFreezeEndsNoCoverOfABackwardStep",
+		testPackage:     "protocol/clock",
+		expectedFailure: `does not contain true time`,
+	},
+	{
+		name:            "a correction forgets that the baseline lags",
+		edits:           []edit{{backwardStepFile, "local.Earliest.Add(s.size-jump) > expected.Latest", "false"}},
+		scenario:        "TestLaggingBaselinesHideNoStepBack",
+		testPackage:     "protocol/clock",
+		expectedFailure: `does not contain true time`,
+	},
+	{
+		name:            "two falsetickers raise the limit of the width",
+		edits:           []edit{{baselineFile, "t.countSteppedVoters(local, now) < narrowingVoterCount", "false"}},
+		scenario:        "TestTwoFalsetickersWidenNoIntervalBeyondTheLimit",
+		testPackage:     "protocol/clock",
+		expectedFailure: `wide, expected at most`,
+	},
 }

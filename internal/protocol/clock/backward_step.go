@@ -11,7 +11,8 @@ import (
 
 // After a step back of the witnesses, each freeze moves a baseline toward them, exactly as a correction of the witnesses
 // would. The baselines alone would thus lose true time. A replica therefore retains the size of the step, and keeps its upper
-// bound that far ahead of the local witness. Only a jump that is too large for an undetected freeze counts as a correction.
+// bound that far ahead of the local witness. Only a jump that is too large for an undetected freeze counts as a correction,
+// and only once every voter has confirmed it: the voters that hear each other can have been frozen together.
 
 // backwardStep is how far true time can be ahead of the local witness. The zero value is no step.
 type backwardStep struct {
@@ -26,6 +27,11 @@ type backwardStep struct {
 	// previousSize is size before the correction at correctedAt, which a voter's baseline can still show to be a freeze.
 	previousSize time.Duration
 	correctedAt  Reading
+	// isCorrectionPending is true until the other voters have confirmed that correction.
+	isCorrectionPending bool
+	// isBaselineLagging is true if a correction has left the baseline behind the witness by earlier freezes.
+	// The baseline then hides a new step back, so the step stays common even if size is 0.
+	isBaselineLagging bool
 	// remeasuredAt is when the witness last jumped back or ended an outage, or the replica was last isolated, if isRemeasured is true.
 	// The baseline can have lost freezes by then, so the other voters' steps count too.
 	isRemeasured bool
@@ -36,8 +42,9 @@ type backwardStep struct {
 func decodeBackwardStep(message *wire.BackwardStep, now Reading) backwardStep {
 	step := backwardStep{
 		size: time.Duration(message.GetSizeNanos()), previousSize: time.Duration(message.GetPreviousSizeNanos()), correctedAt: now,
-		width: time.Duration(message.GetWidthNanos()), isCommon: message.GetCommon(),
+		width: time.Duration(message.GetWidthNanos()), isCommon: message.GetCommon(), isBaselineLagging: message.GetBaselineLagging(),
 	}
+	step.isCorrectionPending = step.previousSize > step.size
 	if earliest := model.Time(message.GetWitnessEarliestUnixNanos()); earliest != 0 {
 		step.witnessTime = newBaseline(model.Interval{Earliest: earliest, Latest: earliest}, now)
 	}
@@ -47,11 +54,12 @@ func decodeBackwardStep(message *wire.BackwardStep, now Reading) backwardStep {
 // encodeStep returns nil if there is no step.
 func (s *backwardStep) encodeStep(now Reading) *wire.BackwardStep {
 	previousSize := s.getRecentSize(evidence.Lifetime, now)
-	if previousSize == 0 {
+	if previousSize == 0 && !s.isBaselineLagging {
 		return nil
 	}
 	message := &wire.BackwardStep{
 		SizeNanos: int64(s.size), PreviousSizeNanos: int64(previousSize), WidthNanos: int64(s.width), Common: s.isCommon,
+		BaselineLagging: s.isBaselineLagging,
 	}
 	if s.witnessTime.isSet {
 		message.WitnessEarliestUnixNanos = int64(s.witnessTime.getInterval(now).Earliest)
@@ -59,16 +67,15 @@ func (s *backwardStep) encodeStep(now Reading) *wire.BackwardStep {
 	return message
 }
 
-// getRecentSize returns size, or the size before a correction that is younger than maxAge.
+// getRecentSize returns size, or the size before a correction that is pending or younger than maxAge.
 func (s *backwardStep) getRecentSize(maxAge time.Duration, now Reading) time.Duration {
-	if now.MaxElapsedSince(s.correctedAt) < maxAge {
+	if s.isCorrectionPending || now.MaxElapsedSince(s.correctedAt) < maxAge {
 		return max(s.size, s.previousSize)
 	}
 	return s.size
 }
 
 // coverTrueTime raises the upper bound of estimate to the time that the local witness would show without the step.
-// A correction takes effect after the lifetime of an observation, so that the voters that kept running can refute it.
 func (s *backwardStep) coverTrueTime(estimate *Estimate) {
 	size := s.getRecentSize(evidence.Lifetime, estimate.reading)
 	raise := estimate.localLatest.Add(size + s.width).Sub(estimate.hull.Latest)
@@ -84,19 +91,39 @@ func (s *backwardStep) coverTrueTime(estimate *Estimate) {
 
 // subtractCorrection reduces size by a forward jump of the witness to local. The other voters can refute
 // only a jump that exceeds the width of their evidence. It is measured on the slower timebase, so that a fast one hides none.
-func (s *backwardStep) subtractCorrection(local model.Interval, baselineWidth time.Duration, now Reading) {
+func (s *backwardStep) subtractCorrection(local, expected model.Interval, now Reading) {
 	jump := local.Earliest.Sub(s.witnessTime.getInterval(now).Earliest)
-	if s.size == 0 || !s.witnessTime.isSet || jump < min(s.size*3/4, 2*max(baselineWidth, s.width+offsetMargin)) {
+	if s.size == 0 || !s.witnessTime.isSet || jump < min(s.size*3/4, 2*max(expected.GetWidth(), s.width+offsetMargin)) {
 		return
 	}
+	s.isBaselineLagging = s.isBaselineLagging || s.isCommon && local.Earliest.Add(s.size-jump) > expected.Latest
 	s.reduceSize(jump, now)
 }
 
 func (s *backwardStep) reduceSize(correction time.Duration, now Reading) {
 	s.previousSize, s.correctedAt, s.isRemeasured = s.getRecentSize(evidence.Lifetime, now), now, false
+	s.isCorrectionPending = true
 	if s.size -= correction; s.size <= s.width {
 		s.size = 0
 	}
+}
+
+// confirmCorrection lets a pending correction take effect once no voter can refute it. Only a reply that arrives
+// the lifetime of an observation after the correction is known to answer a later round.
+func (s *backwardStep) confirmCorrection(local model.Interval, voters sourceList, now Reading) {
+	if !s.isCorrectionPending || now.MinElapsedSince(s.correctedAt) < evidence.Lifetime {
+		return
+	}
+	mayRefute := func(voter *source) bool {
+		isReplyCurrent := voter.baseline.isRecent(now) && voter.baseline.reading.MinElapsedSince(s.correctedAt) >= evidence.Lifetime
+		return !isReplyCurrent || s.isCorrectionMissingAt(voter, local, now)
+	}
+	s.isCorrectionPending = voters.countVoters(mayRefute) > 0 && !voters.haveEndedBackwardStep(now)
+}
+
+// isCorrectionMissingAt reports whether the step of voter is nearer to previousSize than to size.
+func (s *backwardStep) isCorrectionMissingAt(voter *source, local model.Interval, now Reading) bool {
+	return min(voter.backwardStep.size, voter.getImpliedStep(local, now)) > (s.size+s.previousSize)/2
 }
 
 // addBackwardJump adds a jump of the witness back to local to a common step. No freeze feigns such a jump, and no single fast timebase.
@@ -105,9 +132,24 @@ func (s *backwardStep) addBackwardJump(local model.Interval, now Reading) {
 	if !s.witnessTime.isSet || jump > 0 || now.MinElapsedSince(s.witnessTime.reading) >= evidence.Lifetime {
 		s.isRemeasured, s.remeasuredAt = true, now
 	}
-	if s.witnessTime.isSet && s.isCommon && s.size > 0 && jump > 0 {
+	if !s.witnessTime.isSet || !s.isCommon || jump <= 0 {
+		return
+	}
+	if s.size > 0 || s.isBaselineLagging {
 		s.size += jump
 	}
+	// If the correction was a freeze, the two steps add up. Each of them is within maxBackwardStep.
+	if s.isCorrectionPending {
+		s.previousSize = min(s.previousSize+jump, 2*maxBackwardStep)
+	}
+}
+
+// setWitnessTime keeps the part of the previous lower bound that local allows, so that a slew back adds up to a jump.
+func (s *backwardStep) setWitnessTime(local model.Interval, now Reading) {
+	if s.witnessTime.isSet && s.isCommon {
+		local.Earliest = min(max(local.Earliest, s.witnessTime.getInterval(now).Earliest), local.Latest)
+	}
+	s.witnessTime = newBaseline(local, now)
 }
 
 // exceedsLimit reports whether the steps back sum to more than maxBackwardStep, which a baseline that has lost freezes does not show.
@@ -151,17 +193,22 @@ func (s *backwardStep) explainsLead(earliest model.Time, witnessed model.Interva
 // observeAnswer takes an answer of the local witness that is within the step limits of the baseline expected.
 // narrowedWidth is the width that the baseline had when the witnesses last agreed with it.
 func (s *backwardStep) observeAnswer(local, expected model.Interval, narrowedWidth time.Duration, voters sourceList, now Reading) {
-	s.subtractCorrection(local, expected.GetWidth(), now)
+	s.subtractCorrection(local, expected, now)
 	s.addBackwardJump(local, now)
 	s.undoRefutedCorrection(local, voters, now)
+	s.confirmCorrection(local, voters, now)
+	if s.size == 0 && local.Overlaps(expected) {
+		s.isBaselineLagging = false
+	}
 	size := min(expected.Earliest.Sub(local.Latest), maxBackwardStep)
-	if !s.isCommon || s.getRecentSize(behindLifetime, now) == 0 || size <= 0 && s.size > 0 && voters.haveEndedBackwardStep(now) {
+	hasMissedEnd := size <= 0 && (s.size > 0 || s.isBaselineLagging) && voters.haveEndedBackwardStep(now)
+	if !s.isCommon || s.getRecentSize(behindLifetime, now) == 0 && !s.isBaselineLagging || hasMissedEnd {
 		*s = backwardStep{isRemeasured: s.isRemeasured, remeasuredAt: s.remeasuredAt}
 	}
 	if width := min(narrowedWidth, maxAdoptedWidth); size > width {
 		s.size, s.width = max(s.size, size), max(s.width, width)
 	}
-	s.witnessTime = newBaseline(local, now)
+	s.setWitnessTime(local, now)
 	s.updateCommon(voters, now)
 }
 
@@ -173,8 +220,7 @@ func (s *backwardStep) undoRefutedCorrection(local model.Interval, voters source
 	for index := range voters {
 		voter, other := &voters[index], &voters[index].backwardStep
 		// A witness that is below the floor sends no evidence, so the live evidence can predate the voter's step.
-		lacksCorrection := min(other.size, voter.getImpliedStep(local, now)) > (s.size+s.previousSize)/2
-		if voter.baseline.isRecent(now) && voter.hasLiveTimeIn(local, now) && lacksCorrection {
+		if voter.baseline.isRecent(now) && voter.hasLiveTimeIn(local, now) && s.isCorrectionMissingAt(voter, local, now) {
 			refutingCount, size, width = refutingCount+1, max(size, other.size), max(width, other.width)
 		}
 	}
@@ -194,7 +240,9 @@ func (s *backwardStep) updateCommon(voters sourceList, now Reading) {
 // haveEndedBackwardStep reports whether the voters have seen a correction or an acceptance, which this replica can have missed.
 func (l sourceList) haveEndedBackwardStep(now Reading) bool {
 	isRecent := func(voter *source) bool { return voter.baseline.isRecent(now) && !voter.isProvisional }
-	endedCount := l.countVoters(func(voter *source) bool { return isRecent(voter) && voter.backwardStep.previousSize == 0 })
+	endedCount := l.countVoters(func(voter *source) bool {
+		return isRecent(voter) && voter.backwardStep.previousSize == 0 && !voter.backwardStep.isBaselineLagging
+	})
 	return endedCount >= quorumSize || endedCount >= narrowingVoterCount && endedCount == l.countVoters(isRecent)
 }
 
@@ -205,8 +253,17 @@ func (s *backwardStep) adoptLargestStep(voters sourceList, now Reading) {
 		s.reduceSize(s.size, now)
 	}
 	for index := range voters {
-		if other := &voters[index].backwardStep; voters[index].baseline.isRecent(now) && other.isCommon && other.size > s.size {
-			s.size, s.width, s.isCommon, s.witnessTime = other.size, max(s.width, other.width), true, other.witnessTime
+		other := &voters[index].backwardStep
+		if !voters[index].baseline.isRecent(now) || !other.isCommon {
+			continue
+		}
+		s.width, s.isCommon, s.isBaselineLagging = max(s.width, other.width), true, s.isBaselineLagging || other.isBaselineLagging
+		if other.size > s.size {
+			s.size, s.witnessTime = other.size, other.witnessTime
+		}
+		if other.isCorrectionPending {
+			s.previousSize = max(s.getRecentSize(evidence.Lifetime, now), other.previousSize)
+			s.correctedAt, s.isCorrectionPending = now, true
 		}
 	}
 }

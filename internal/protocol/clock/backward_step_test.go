@@ -132,14 +132,7 @@ func TestNewProcessRetainsABackwardStep(t *testing.T) {
 			c.runFor(settleDuration, nil)
 			c.freezeInTurn(2, 20*time.Millisecond, 100*time.Millisecond)
 			node := c.nodes[0]
-			boot := clock.WitnessBoot{ID: node.bootID}
-			saved := node.tracker.GetSavedBaseline(boot, c.readClocks(node))
-			if isReboot {
-				boot.ID++
-			}
-			node.tracker = clock.NewTracker(clock.TrackerConfig{ClusterID: "test", Node: node.name, Verify: c.verifySignature, SavedBaseline: saved})
-			node.tracker.SetNodes(c.nodeList)
-			node.tracker.LoadBaseline(boot)
+			c.restartTracker(node, isReboot)
 			c.runFor(settleDuration, func() { _, _ = c.getInterval(node) })
 			c.requireReason("", node)
 		})

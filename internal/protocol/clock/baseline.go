@@ -49,6 +49,10 @@ func (t *Tracker) coverBaseline(estimate *Estimate, local model.Interval, needsS
 	}
 	estimate.hasStep = true
 	estimate.coverInterval(expected.Advance(0, t.maxWitnessLead), t.config.MaxUncertainty)
+	// Two falsetickers widen the quorum interval while the other witnesses are missing. That is no step of the local time.
+	if local.Overlaps(expected) && !t.commonStep.isStep() && t.countSteppedVoters(local, now) < narrowingVoterCount {
+		estimate.maxUncertainty = t.config.MaxUncertainty
+	}
 }
 
 // coverInterval widens e to contain interval. maxUncertainty then bounds only the width of e.quorumHull.

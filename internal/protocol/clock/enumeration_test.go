@@ -249,3 +249,21 @@ func TestSlewedTicksKeepTrueTimeInTheBaseline(t *testing.T) {
 		}
 	}
 }
+
+// The baseline has widened during the drift, and reaches beyond the quorum interval of the three remaining witnesses.
+func TestTwoFalsetickersWidenNoIntervalBeyondTheLimit(t *testing.T) {
+	for _, direction := range []time.Duration{-1, 1} {
+		c := newFullCluster(t, voterCount, nearSiteDelay)
+		c.isFloorFixed, c.floor = true, 0
+		setDown(c.nodes[3:], true)
+		c.runFor(20*time.Second, nil)
+		for offset := 400 * time.Millisecond; offset < 600*time.Millisecond; offset += time.Millisecond {
+			c.stepWitnesses(c.nodes[1:3], direction*offset)
+			c.runFor(100*time.Millisecond, func() {
+				if interval, _ := c.getInterval(c.nodes[0]); interval.GetWidth() > clock.DefaultMaxUncertainty {
+					t.Fatalf("the interval is %v wide, expected at most %v", interval.GetWidth(), clock.DefaultMaxUncertainty)
+				}
+			})
+		}
+	}
+}

@@ -68,21 +68,3 @@ func TestKnownIssueLongClockOutageKeepsAFalseFreeze(t *testing.T) {
 		return nil
 	})
 }
-
-// No voter repairs a short freeze during a step back, so the baselines still lag after its correction, and hide part of the next step.
-func TestKnownIssueLaggingBaselinesHideAStepBack(t *testing.T) {
-	const step = -1500 * time.Millisecond
-	c := newLaggingCluster(t, step, 0, 1, 2, 3, 4, 5)
-	c.stepWitnesses(c.nodes, 0)
-	c.runAndVerify(12 * time.Second)
-	c.stepWitnesses(c.nodes, step)
-	c.runFor(4*time.Second, nil)
-	testutil.ExpectFailure(t, "does not contain true time", func() error {
-		for _, node := range c.nodes {
-			if interval, err := node.estimate.GetInterval(c.readClocks(node), 0, c.floor); err == nil && !interval.Contains(c.getTrueTime()) {
-				return fmt.Errorf("%s: interval %v does not contain true time %v", node.name, interval, c.getTrueTime())
-			}
-		}
-		return nil
-	})
-}
