@@ -221,4 +221,10 @@ var syncLeaseMutants = []mutant{
 		scenario:        "TestLateAcknowledgementCommitsNoEntryOfAnImage",
 		expectedFailure: `applied another history`,
 	},
+	{
+		name:            "a voter that has not applied its swap is in no triple",
+		edits:           []edit{{"protocol/synclease/liveness.go", " && !local.canVote(state.GetRaftId())", ""}},
+		scenario:        "TestVoterThatHasNotAppliedItsSwapBlocksNoColdStart",
+		expectedFailure: `to elect a leader`,
+	},
 }

@@ -62,10 +62,11 @@ func (t *Table) CanTakeOver(voterIndex int) bool {
 }
 
 // NeedsFourthVoter reports whether exactly three voters can vote and are linked to this one, and one of them does not endorse their triple.
-func (t *Table) NeedsFourthVoter() bool {
+// A voter that has yet to apply its own swap votes too, and only a leader could send it that entry.
+func (t *Table) NeedsFourthVoter(local Local) bool {
 	voters := t.GetLinkedVoters()
 	for index := range listIndexes(t.others) {
-		if !t.peers[index].state.GetCanVote() {
+		if state := t.peers[index].state; !state.GetCanVote() && !local.canVote(state.GetRaftId()) {
 			voters &^= 1 << index
 		}
 	}

@@ -44,7 +44,7 @@ func (v *voter) StartRound(round Round) {
 	}
 	local := v.config.ReadLocal()
 	v.state = v.table.StartRound(local, v.getDemand(round, local.Membership))
-	if !v.state.CanVote || !v.table.NeedsFourthVoter() {
+	if !v.state.CanVote || !v.table.NeedsFourthVoter(local) {
 		v.blockedAt = 0
 	} else if v.blockedAt == 0 {
 		v.blockedAt = round.Tick
