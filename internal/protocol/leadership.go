@@ -44,7 +44,7 @@ func newLeadership(member *raftMember, leader *consensus.Leader) *leadership {
 	return &leadership{
 		node: member.node, member: member, consensus: leader,
 		sequencer:   writeSequencer,
-		handover:    election.NewHandover(member.node.tick),
+		handover:    election.NewHandover(member.node.tick, &member.placementBackoff),
 		dueReceipts: map[uint64][]*wire.ProposalReceipt{},
 	}
 }
@@ -56,6 +56,7 @@ func (l *leadership) evaluateHandover() {
 	leader := election.LeaderState{
 		IsStopping: l.node.stopping, HasClock: l.hasClockForWrites(), HasQuorum: l.member.hasQuorum(),
 		IsSlow: l.member.leases.IsSlow(), ReleasedIndex: l.member.leases.GetReleasedIndex(),
+		IsReductionDue: l.consensus.IsReductionDue(),
 	}
 	// The acknowledgement of a distant voter can arrive after the release.
 	requiredIndex := min(leader.ReleasedIndex, l.member.leases.GetDueIndex())

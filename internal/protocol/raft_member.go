@@ -7,6 +7,7 @@ import (
 	"polaris.example/grantd/internal/protocol/clock"
 	"polaris.example/grantd/internal/protocol/consensus"
 	"polaris.example/grantd/internal/protocol/divergence"
+	"polaris.example/grantd/internal/protocol/election"
 	"polaris.example/grantd/internal/protocol/exchange"
 	"polaris.example/grantd/internal/protocol/lease"
 	"polaris.example/grantd/internal/protocol/localdisk"
@@ -32,6 +33,8 @@ type raftMember struct {
 	conflictCause string
 	// missedTime is set while the member ignores all peers, because its machine may have resumed from a memory image.
 	missedTime *missedTime
+	// placementBackoff outlasts the terms in which the member leads.
+	placementBackoff election.PlacementBackoff
 
 	// accessHistory is as of AppliedIndex.
 	accessHistory *check.AccessHistory
@@ -199,6 +202,8 @@ func (m *raftMember) advanceTimers() {
 	}
 	m.tickLeases()
 	m.catchUpWithoutLeader()
+	leaderID, _ := m.getLeader()
+	m.placementBackoff.ObserveLeader(leaderID, m.node.tick)
 	if m.isLeader() {
 		m.leadership.evaluateHandover()
 		m.leadership.consensus.AdvanceMembership()

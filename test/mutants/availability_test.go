@@ -21,4 +21,10 @@ var availabilityMutants = []mutant{
 		scenario:        "TestSlowWriteKeepsItsRefusal",
 		expectedFailure: `returned error OUTCOME_UNKNOWN`,
 	},
+	{
+		name:            "the limit of the lag ignores the distance",
+		edits:           []edit{{"protocol/exchange/lag.go", "getSample(maxApplyLag + extraDelay)", "getSample(maxApplyLag)"}},
+		scenario:        "TestDistantCheckReplicasDoNotCountAsLagging",
+		expectedFailure: `LAGGING`,
+	},
 }

@@ -76,4 +76,22 @@ var electionMutants = []mutant{
 		testPackage:     "protocol/election",
 		expectedFailure: `the handover began after`,
 	},
+	{
+		name:            "failed handovers are forgotten",
+		edits:           []edit{{"protocol/election/handover.go", "delay = h.backoff.getDelay()", "delay = placementDelay"}},
+		scenario:        "TestHandoversToASiteThatCannotReplicateBackOff",
+		expectedFailure: `terms began`,
+	},
+	{
+		name:            "a leader without a clock ignores its links",
+		edits:           []edit{{"protocol/election/handover.go", " && compareConnectivity(cost, ownCost) >= 0", ""}},
+		scenario:        "TestLeaderWithABrokenLinkHandsOverDuringAClockOutage",
+		expectedFailure: `the revoke failed`,
+	},
+	{
+		name:            "campaign waits for a predecessor that has had its turn",
+		edits:           []edit{{"protocol/election/timer.go", " || t.hasFailedCampaign(cluster, node)", ""}},
+		scenario:        "TestNoCampaignWaitsForAVoterThatHasCampaignedInVain",
+		expectedFailure: `the election took`,
+	},
 }

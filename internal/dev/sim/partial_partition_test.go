@@ -4,6 +4,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 )
@@ -79,4 +80,36 @@ func TestConnectedMajorityServesInRandomPartialPartitions(t *testing.T) {
 			s.verifyService(healthy)
 		})
 	}
+}
+
+func TestLeaderWithABrokenLinkHandsOverDuringAClockOutage(t *testing.T) {
+	s := newScenario(t, Options{Seed: 1})
+	far := s.getMachine("c1")
+	target := s.requireGrant(far, time.Hour)
+	for _, m := range s.machines {
+		stopWitness(m)
+	}
+	s.runFor(2 * evidenceLifetime)
+	s.network.partitionMachines([]*machine{s.getLeader()}, []*machine{far})
+	s.runFor(failoverTimeout)
+	if _, failure := s.writeAndWait(far, newRevokeWrite(s.newOperationID(), target.GrantId)); failure != nil {
+		t.Errorf("the revoke failed: %v", failure)
+	}
+}
+
+// The leader's partner and a1 lose it first, and campaign while a2 and c1 still follow it and extend their logs.
+func TestNoCampaignWaitsForAVoterThatHasCampaignedInVain(t *testing.T) {
+	const maxElectionDuration = 1600 * time.Millisecond
+	runWithSeveralSeeds(t, func(t *testing.T, seed uint64) {
+		s := newDistantScenario(t, Options{Seed: seed, RoundTrips: globalRoundTrips})
+		leader, followers := s.getLeader(), s.getMachines("a2", "c1")
+		survivors := s.getOthers(leader)
+		s.network.blockTraffic([]*machine{leader}, s.getOthers(append(followers, leader)...))
+		s.network.blockTraffic(s.getMachines("a1", "a2"), []*machine{leader})
+		brokenAt := s.now
+		s.requireCondition("a new leader", func() bool { return slices.ContainsFunc(survivors, (*machine).isLeader) })
+		if duration := s.now - brokenAt; duration > maxElectionDuration {
+			t.Errorf("the election took %v of simulated time, expected at most %v", duration, maxElectionDuration)
+		}
+	})
 }

@@ -45,6 +45,9 @@ func (r *Raft) handleMessage(from exchange.Identity, encoded []byte, precedingHa
 	if from.RaftID == r.knownLeader.RaftID && message.GetType() != raftpb.MsgPreVote {
 		r.knownLeader.HeardAt = r.replica.GetCluster().Now
 	}
+	if message.GetType() == raftpb.MsgPreVote {
+		r.electionTimer.ObservePreVote(from.Node, message.GetTerm(), message.GetIndex(), r.replica.GetCluster().Now)
+	}
 	if message.GetType() == raftpb.MsgSnap {
 		r.replica.CatchUp(message.GetSnapshot().GetMetadata().GetIndex())
 		return

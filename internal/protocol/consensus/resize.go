@@ -96,6 +96,11 @@ func (l *Leader) observeSilence() {
 	}
 }
 
+// IsReductionDue reports whether two voters of a membership of six are silent.
+func (l *Leader) IsReductionDue() bool {
+	return len(l.silentSince) == model.MaxFaultyVoterCount && l.member.Quorum.GetFaultModel().VoterCount == model.MaxVoterCount
+}
+
 // resizeMembership starts a reduction, an expansion or a promotion if one is due. The membership must not be joint.
 func (l *Leader) resizeMembership() {
 	if !l.hasSixVoterNodes() {

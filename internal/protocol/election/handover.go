@@ -37,6 +37,8 @@ type LeaderState struct {
 	ReleasedIndex uint64
 	// NeedsPin is true if this leader would have to exclude two voters, and Candidates would not.
 	NeedsPin bool
+	// IsReductionDue is true while this leader measures the silence of two of six voters, which a successor would start anew.
+	IsReductionDue bool
 	// Candidates are the other voters that keep up with the log.
 	Candidates []*wire.Member
 	// UnreleasedHolders are the other voters that have stored an entry after ReleasedIndex.
@@ -57,11 +59,12 @@ type Handover struct {
 	// attemptCounts is by the successor's Raft ID. An attempt that succeeds ends this term.
 	attemptCounts     map[uint64]int
 	totalAttemptCount int
+	backoff           *PlacementBackoff
 }
 
 // NewHandover returns the Handover of a leader that was elected at now.
-func NewHandover(now clock.Ticks) *Handover {
-	return &Handover{clockValidAt: now, wellPlacedAt: now, releasedAt: now, attemptCounts: map[uint64]int{}}
+func NewHandover(now clock.Ticks, backoff *PlacementBackoff) *Handover {
+	return &Handover{clockValidAt: now, wellPlacedAt: now, releasedAt: now, attemptCounts: map[uint64]int{}, backoff: backoff}
 }
 
 // GetClockValidAt returns the last tick at which the leader had a clock.
@@ -79,11 +82,14 @@ func (h *Handover) SelectSuccessor(cluster Cluster, leader LeaderState) (success
 	}
 	successor, cost := h.findBestCandidate(cluster, leader.Candidates, true)
 	hasSuccessorWithClock := successor != nil
-	if !hasSuccessorWithClock && !leader.HasClock && (leader.IsStopping || leader.isLagging()) {
-		// Revocations need a working leader during a clock outage too.
-		successor, cost = h.findBestCandidate(cluster, leader.Candidates, false)
-	}
 	ownCost := cluster.GetLeaderCost(!leader.isLagging())
+	if !hasSuccessorWithClock && !leader.HasClock {
+		// Revocations need a working and connected leader during a clock outage too.
+		successor, cost = h.findBestCandidate(cluster, leader.Candidates, false)
+		if !leader.IsStopping && !leader.isLagging() && compareConnectivity(cost, ownCost) >= 0 {
+			successor = nil
+		}
+	}
 	isStalled := h.releasedIndex != 0 && cluster.Now-h.releasedAt >= stallTimeout+2*cluster.ExtraDelay
 	if successor == nil || cost+placementMargin >= ownCost {
 		if holder := findBetterLinkedVoter(cluster, leader.UnreleasedHolders); isStalled && holder != nil {
@@ -104,17 +110,23 @@ func (h *Handover) SelectSuccessor(cluster Cluster, leader LeaderState) (success
 	h.wellPlacedAt = cluster.Now
 	h.attemptCounts[successor.RaftId]++
 	h.totalAttemptCount++
+	if cause == "placement" && !isStalled && !isBetterConnected && !leader.NeedsPin {
+		h.backoff.recordAttempt(successor.RaftId, cluster.Now)
+	}
 	return successor, cause
 }
 
 // getCause returns "" if the leader should keep leading.
 func (h *Handover) getCause(cluster Cluster, leader LeaderState, isUrgent, hasSuccessorWithClock bool) string {
 	now, delay := cluster.Now, placementDelay
-	if h.totalAttemptCount == 1 {
+	switch {
+	case h.totalAttemptCount == 1:
 		delay = firstRetryDelay
-	} else if h.totalAttemptCount == 0 && isUrgent {
+	case h.totalAttemptCount == 0 && isUrgent:
 		// A returning voter needs three round trips to connect, and the others two to learn of its links.
 		delay = urgentDelay + 5*cluster.ExtraDelay
+	case !isUrgent && !leader.isLagging():
+		delay = h.backoff.getDelay()
 	}
 	switch {
 	case leader.IsStopping:
@@ -127,6 +139,8 @@ func (h *Handover) getCause(cluster Cluster, leader LeaderState, isUrgent, hasSu
 		return ""
 	case leader.isLagging():
 		return "lag"
+	case leader.IsReductionDue && !isUrgent:
+		return ""
 	default:
 		return "placement"
 	}

@@ -96,11 +96,36 @@ type Timer struct {
 	term       uint64
 	// predecessors are the live voters that campaign earlier.
 	predecessors []string
+	// preVotes has, by node, the first request for a pre-vote with the latest term and log.
+	preVotes map[string]preVote
+}
+
+type preVote struct {
+	term, lastIndex uint64
+	receivedAt      clock.Ticks
+}
+
+// ObservePreVote records that node campaigns for term, with a log that ends at lastIndex.
+func (t *Timer) ObservePreVote(node string, term, lastIndex uint64, now clock.Ticks) {
+	if t.preVotes == nil {
+		t.preVotes = map[string]preVote{}
+	}
+	if previous := t.preVotes[node]; previous.term != term || previous.lastIndex != lastIndex {
+		t.preVotes[node] = preVote{term: term, lastIndex: lastIndex, receivedAt: now}
+	}
+}
+
+// hasFailedCampaign reports whether node has had its turn, and has followed no leader since. In a partial partition,
+// the voters that lose the leader first campaign in vain, and the others then have the longer logs.
+func (t *Timer) hasFailedCampaign(cluster Cluster, node string) bool {
+	request := t.preVotes[node]
+	return request.term == t.term+1 && cluster.Now-request.receivedAt >= cluster.getCampaignSpacing() &&
+		cluster.Peers.GetPeer(node).AppliedIndex <= request.lastIndex
 }
 
 // Tick returns the follower's action at cluster.Now. leaderNode is the name of leader.
 func (t *Timer) Tick(cluster Cluster, leader Leader, leaderNode string) Action {
-	t.skipSilentPredecessors(cluster)
+	t.skipFailedPredecessors(cluster)
 	switch {
 	case leader.RaftID != raft.None && cluster.Now-leader.HeardAt >= LeaderTimeout:
 		t.scheduleCampaign(cluster, leaderNode, campaignDelay, leader.Term)
@@ -135,10 +160,12 @@ func (t *Timer) scheduleCampaign(cluster Cluster, lostNode string, delay clock.T
 	t.campaignAt = cluster.Now + delay + clock.Ticks(len(t.predecessors))*cluster.getCampaignSpacing()
 }
 
-// skipSilentPredecessors advances the campaign once a predecessor has failed too, as the second voter of a lost site does.
-func (t *Timer) skipSilentPredecessors(cluster Cluster) {
+// skipFailedPredecessors advances the campaign once a predecessor has campaigned in vain, or has failed with the leader.
+func (t *Timer) skipFailedPredecessors(cluster Cluster) {
 	previousCount := len(t.predecessors)
-	t.predecessors = slices.DeleteFunc(t.predecessors, func(node string) bool { return cluster.getSilence(node) >= LeaderTimeout })
+	t.predecessors = slices.DeleteFunc(t.predecessors, func(node string) bool {
+		return cluster.getSilence(node) >= LeaderTimeout || t.hasFailedCampaign(cluster, node)
+	})
 	if len(t.predecessors) < previousCount {
 		t.campaignAt = min(t.campaignAt, cluster.Now+campaignDelay+clock.Ticks(len(t.predecessors))*cluster.getCampaignSpacing())
 	}

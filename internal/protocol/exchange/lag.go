@@ -3,11 +3,16 @@ package exchange
 import (
 	"polaris.example/grantd/internal/protocol/clock"
 	"polaris.example/grantd/internal/protocol/membership"
+	"polaris.example/grantd/internal/protocol/peers"
 )
 
 // maxApplyLag is how far a replica without a lease may trail a majority and still
 // accept checks. Each check would wait that long for its round's barriers to be applied.
+// The cluster's extra delay adds to it, because a check replica can learn of a commit a round trip after the voters.
 const maxApplyLag = 125 / clock.MillisecondsPerTick
+
+// lagSampleCount spans slowLag, and maxApplyLag with any extra delay.
+const lagSampleCount = max(slowLag, maxApplyLag+clock.Ticks(peers.MaxExtraDelay/clock.TickInterval))
 
 // maxRoundSilence is how long a replica whose lease is ending may have gone without a
 // confirmed round and still accept checks. They would otherwise wait until quorumTimeout.
@@ -25,8 +30,8 @@ const (
 type applyLag struct {
 	appliedIndexes membership.Values
 	// majorityIndexes is a ring with one sample per tick.
-	majorityIndexes [slowLag]uint64
-	// dueIndex was applied by a majority maxApplyLag ago.
+	majorityIndexes [lagSampleCount]uint64
+	// dueIndex was applied by a majority maxApplyLag and the extra delay ago.
 	dueIndex uint64
 	// slowTicks rises at each tick with a lag of slowLag, and falls at the others.
 	slowTicks clock.Ticks
@@ -39,22 +44,24 @@ func (l *applyLag) observeApplied(raftID, index uint64) {
 	l.appliedIndexes[raftID] = index
 }
 
-func (l *applyLag) recordSample(now clock.Ticks, applied Applied) {
-	l.dueIndex = l.majorityIndexes[(now+slowLag-maxApplyLag)%slowLag]
-	oldest := &l.majorityIndexes[now%slowLag]
-	if applied.Index < *oldest {
+func (l *applyLag) recordSample(now clock.Ticks, applied Applied, extraDelay clock.Ticks) {
+	getSample := func(age clock.Ticks) uint64 { return l.majorityIndexes[(now+lagSampleCount-age)%lagSampleCount] }
+	l.dueIndex = getSample(maxApplyLag + extraDelay)
+	if applied.Index < getSample(slowLag) {
 		l.slowTicks = min(l.slowTicks+1, 2*slowDuration)
 	} else if l.slowTicks > 0 {
 		l.slowTicks--
 	}
-	*oldest = applied.Quorum.GetMajorityValue(l.appliedIndexes)
+	l.majorityIndexes[now%lagSampleCount] = applied.Quorum.GetMajorityValue(l.appliedIndexes)
 }
 
 // IsSlow reports whether this replica keeps applying the log much later than a majority does.
 func (e *Exchange) IsSlow() bool { return e.lag.slowTicks >= slowDuration }
 
 // SampleLag must be called at each tick.
-func (e *Exchange) SampleLag(tick clock.Ticks) { e.lag.recordSample(tick, e.applied) }
+func (e *Exchange) SampleLag(tick clock.Ticks) {
+	e.lag.recordSample(tick, e.applied, e.delays.Cluster.ToTicks())
+}
 
 // GetDueIndex returns the index that a replica has applied unless it lags.
 func (e *Exchange) GetDueIndex() uint64 { return e.lag.dueIndex }

@@ -3,16 +3,14 @@
 package sim
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
-	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/wire"
 )
 
 // Site b is placed best and answers lease rounds, but its appends are lost, as behind a path that drops large packets.
-func TestKnownIssueLeaderKeepsHandingOverToASiteThatCannotReplicate(t *testing.T) {
+func TestHandoversToASiteThatCannotReplicateBackOff(t *testing.T) {
 	const maxTermCount = 6
 	s := newScenario(t, Options{Seed: 1})
 	observer := s.getMachine("c1")
@@ -23,10 +21,10 @@ func TestKnownIssueLeaderKeepsHandingOverToASiteThatCannotReplicate(t *testing.T
 	firstTerm := observer.getStatus().Term
 	s.runFor(30 * time.Second)
 	s.network.intercept = nil
-	testutil.ExpectFailure(t, "terms began", func() error {
-		if termCount := observer.getStatus().Term - firstTerm; termCount > maxTermCount {
-			return fmt.Errorf("%d terms began, expected at most %d", termCount, maxTermCount)
-		}
-		return nil
-	})
+	if termCount := observer.getStatus().Term - firstTerm; termCount > maxTermCount {
+		t.Errorf("%d terms began, expected at most %d", termCount, maxTermCount)
+	}
+	if !s.runUntil(time.Minute, func() bool { return s.getMachine("b1").isLeader() || s.getMachine("b2").isLeader() }) {
+		t.Error("site b does not lead after the repair of its path")
+	}
 }
