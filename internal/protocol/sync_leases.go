@@ -45,6 +45,7 @@ func (m *raftMember) getSyncInput() synclease.Local {
 func (m *raftMember) startSyncRound() []byte {
 	leaderID, _ := m.getLeader()
 	round := synclease.Round{Tick: m.node.tick, CanServe: m.hasQuorum() && m.isServing(), HasLeader: leaderID != 0, Quorum: m.Quorum}
+	round.ExtraRoundCount = int(m.node.delays.Cluster.ToTicks() / heartbeatInterval)
 	if m.consensus != nil {
 		round.Campaign = m.consensus
 	}

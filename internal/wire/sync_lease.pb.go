@@ -148,8 +148,10 @@ type SyncState struct {
 	ReturnedTriples uint32 `protobuf:"varint,19,opt,name=returned_triples,json=returnedTriples,proto3" json:"returned_triples,omitempty"`
 	// The voters that get the leases of granted_triples.
 	GrantedVoters uint32 `protobuf:"varint,20,opt,name=granted_voters,json=grantedVoters,proto3" json:"granted_voters,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The voter's timebases run at different rates, so the read leases that it has granted can end late.
+	TimebasesDisagree bool `protobuf:"varint,21,opt,name=timebases_disagree,json=timebasesDisagree,proto3" json:"timebases_disagree,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *SyncState) Reset() {
@@ -322,6 +324,13 @@ func (x *SyncState) GetGrantedVoters() uint32 {
 	return 0
 }
 
+func (x *SyncState) GetTimebasesDisagree() bool {
+	if x != nil {
+		return x.TimebasesDisagree
+	}
+	return false
+}
+
 var File_grantd_wire_v1_sync_lease_proto protoreflect.FileDescriptor
 
 const file_grantd_wire_v1_sync_lease_proto_rawDesc = "" +
@@ -335,7 +344,7 @@ const file_grantd_wire_v1_sync_lease_proto_rawDesc = "" +
 	"\x06pin_id\x18\x04 \x01(\x06R\x05pinId\x12\x1f\n" +
 	"\vcan_release\x18\x05 \x01(\bR\n" +
 	"canRelease\x12)\n" +
-	"\x10resumable_voters\x18\x06 \x01(\rR\x0fresumableVoters\"\xe0\x05\n" +
+	"\x10resumable_voters\x18\x06 \x01(\rR\x0fresumableVoters\"\x8f\x06\n" +
 	"\tSyncState\x12\x1f\n" +
 	"\vvoter_index\x18\x01 \x01(\rR\n" +
 	"voterIndex\x12\x17\n" +
@@ -359,7 +368,8 @@ const file_grantd_wire_v1_sync_lease_proto_rawDesc = "" +
 	"\x11leads_four_voters\x18\x11 \x01(\bR\x0fleadsFourVoters\x12!\n" +
 	"\fheard_voters\x18\x12 \x01(\rR\vheardVoters\x12)\n" +
 	"\x10returned_triples\x18\x13 \x01(\rR\x0freturnedTriples\x12%\n" +
-	"\x0egranted_voters\x18\x14 \x01(\rR\rgrantedVotersB&Z$polaris.example/grantd/internal/wireb\x06proto3"
+	"\x0egranted_voters\x18\x14 \x01(\rR\rgrantedVoters\x12-\n" +
+	"\x12timebases_disagree\x18\x15 \x01(\bR\x11timebasesDisagreeB&Z$polaris.example/grantd/internal/wireb\x06proto3"
 
 var (
 	file_grantd_wire_v1_sync_lease_proto_rawDescOnce sync.Once

@@ -123,6 +123,18 @@ func (m *SyncState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TimebasesDisagree {
+		i--
+		if m.TimebasesDisagree {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.GrantedVoters != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GrantedVoters))
 		i--
@@ -370,6 +382,9 @@ func (m *SyncState) SizeVT() (n int) {
 	}
 	if m.GrantedVoters != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.GrantedVoters))
+	}
+	if m.TimebasesDisagree {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1008,6 +1023,26 @@ func (m *SyncState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimebasesDisagree", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TimebasesDisagree = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

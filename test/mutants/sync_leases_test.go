@@ -227,4 +227,22 @@ var syncLeaseMutants = []mutant{
 		scenario:        "TestVoterThatHasNotAppliedItsSwapBlocksNoColdStart",
 		expectedFailure: `to elect a leader`,
 	},
+	{
+		name:            "a voter with a faulty timebase may clear as late as a healthy one",
+		edits:           []edit{{"protocol/synclease/monitor.go", "if progress.HasFaultyTimebase {", "if false {"}},
+		scenario:        "TestSlowClockBesideALostVoterStallsWritesBriefly",
+		expectedFailure: `the write took`,
+	},
+	{
+		name:            "a candidate yields to a shorter log",
+		edits:           []edit{{"protocol/consensus/endorsed.go", "lastIndex < r.lastIndex", "lastIndex < 0"}},
+		scenario:        "TestCandidateYieldsToNoVoterThatCannotWin",
+		expectedFailure: `terms, expected 1`,
+	},
+	{
+		name:            "a leader hands over before distant reports can arrive",
+		edits:           []edit{{"protocol/synclease/monitor.go", ">= handoverRoundCount+extraRoundCount", ">= handoverRoundCount"}},
+		scenario:        "TestLeaderTakesNoOutdatedReportOfADistantVoterForALink",
+		expectedFailure: `handed over without a gain`,
+	},
 }

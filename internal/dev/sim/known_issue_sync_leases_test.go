@@ -22,24 +22,6 @@ func TestKnownIssuePinOutlastsTwoOfItsMembers(t *testing.T) {
 	s.expectFencedMajority(s.getMachines(split.getRivals()...))
 }
 
-// The leases of the isolated voter do not end at a1, so a1 clears nothing, and the other three must exclude both.
-func TestKnownIssueSlowClockBesideALostVoterProlongsTheStall(t *testing.T) {
-	const maxStall = 2 * time.Second
-	s := newScenario(t, Options{Seed: 1, MayFreeze: true, RetainLog: true})
-	slow := s.getMachine("a1")
-	slow.clockFaulty = true
-	slow.setHostRate(0.01)
-	s.isolateNodes("a2")
-	startedAt := s.now
-	s.requireGrant(s.getMachine("c1"), time.Hour)
-	testutil.ExpectFailure(t, "the write took", func() error {
-		if stall := s.now - startedAt; stall > maxStall {
-			return fmt.Errorf("the write took %v, expected at most %v", stall, maxStall)
-		}
-		return nil
-	})
-}
-
 // The three have served without sync leases, so they have no pin that distinguishes them from their rival.
 func TestKnownIssueStartOfSyncLeasesStopsThreeVoters(t *testing.T) {
 	s := newScenario(t, Options{Seed: 1})

@@ -151,3 +151,9 @@ func (r *Raft) AdvanceCampaign(hasBareMajority bool) bool {
 
 // IsFirstCampaign implements synclease.Campaign.
 func (r *Raft) IsFirstCampaign() bool { return r.leaderlessTermCount <= 1 }
+
+// HasShorterLog implements synclease.Campaign.
+func (r *Raft) HasShorterLog(node string) bool {
+	lastIndex, isKnown := r.electionTimer.GetCandidateIndex(r.replica.GetCluster(), node, r.knownLeader.Term)
+	return isKnown && lastIndex < r.lastIndex
+}

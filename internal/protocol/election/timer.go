@@ -115,12 +115,17 @@ func (t *Timer) ObservePreVote(node string, term, lastIndex uint64, now clock.Ti
 	}
 }
 
-// hasFailedCampaign reports whether node has had its turn, and has followed no leader since. In a partial partition,
+// GetCandidateIndex returns the end of the log of node, if it has campaigned for minTerm or later and followed no leader since.
+func (t *Timer) GetCandidateIndex(cluster Cluster, node string, minTerm uint64) (uint64, bool) {
+	request := t.preVotes[node]
+	return request.lastIndex, request.term >= minTerm && cluster.Peers.GetPeer(node).AppliedIndex <= request.lastIndex
+}
+
+// hasFailedCampaign reports whether node has had its turn. In a partial partition,
 // the voters that lose the leader first campaign in vain, and the others then have the longer logs.
 func (t *Timer) hasFailedCampaign(cluster Cluster, node string) bool {
-	request := t.preVotes[node]
-	return request.term == t.term+1 && cluster.Now-request.receivedAt >= cluster.getCampaignSpacing() &&
-		cluster.Peers.GetPeer(node).AppliedIndex <= request.lastIndex
+	_, isCandidate := t.GetCandidateIndex(cluster, node, t.term+1)
+	return isCandidate && cluster.Now-t.preVotes[node].receivedAt >= cluster.getCampaignSpacing()
 }
 
 // Tick returns the follower's action at cluster.Now. leaderNode is the name of leader.

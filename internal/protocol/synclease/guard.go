@@ -62,6 +62,8 @@ type Campaign interface {
 	AdvanceCampaign(hasBareMajority bool) bool
 	// IsFirstCampaign reports whether at most one term has begun since the replica last knew a leader.
 	IsFirstCampaign() bool
+	// HasShorterLog reports whether node has asked for a pre-vote in this election with a shorter log than this candidate's.
+	HasShorterLog(node string) bool
 	// RepeatVoteRequests fetches the present endorsements of the held votes.
 	RepeatVoteRequests()
 }
@@ -69,6 +71,8 @@ type Campaign interface {
 // Round is the state of the replica before a set of heartbeats.
 type Round struct {
 	Tick clock.Ticks
+	// ExtraRoundCount is the cluster's extra delay in rounds.
+	ExtraRoundCount int
 	// CanServe is true if the replica is a full voter, and a quorum has recently answered it.
 	CanServe  bool
 	HasLeader bool

@@ -51,6 +51,14 @@ func (t *Table) SelectBetterLinked(responsive Voters) (possible, certain Voters)
 	return possible, certain
 }
 
+// hasFaultyTimebase reports whether the timebases of the voter voterIndex disagree.
+func (t *Table) hasFaultyTimebase(voterIndex int) bool {
+	if voterIndex == t.config.VoterIndex {
+		return t.config.Timebases.HasDisagreement()
+	}
+	return t.getRecentState(voterIndex).GetTimebasesDisagree()
+}
+
 // CanCampaign is false if a campaign of the voter voterIndex would replace the wait for one pin by the wait for another.
 func (t *Table) CanCampaign(voterIndex int) bool {
 	return t.awaited == 0 || t.awaited&selectTriples(voterIndex) != 0 || t.hasFourLinks(voterIndex)

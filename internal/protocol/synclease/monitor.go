@@ -16,7 +16,11 @@ const (
 )
 
 // Progress holds the indexes that a write needs of a voter.
-type Progress struct{ AcknowledgedIndex, ClearedIndex uint64 }
+type Progress struct {
+	AcknowledgedIndex, ClearedIndex uint64
+	// HasFaultyTimebase is true if the voter's read leases can end late. Its cleared index then may trail by only maxLagRoundCount.
+	HasFaultyTimebase bool
+}
 
 // Monitor finds the voters that keep up with a leader. It exists for one term, and the zero value is ready for use.
 type Monitor struct {
@@ -38,9 +42,12 @@ func (m *Monitor) IsSlow(voterIndex int) bool { return m.slow&(1<<voterIndex) !=
 func (m *Monitor) ObserveRound(linked Voters, voters [voterCount]Progress, majority Progress) Voters {
 	oldest := &m.majorities[m.roundCount%maxClearingRoundCount]
 	due := m.majorities[(m.roundCount+maxClearingRoundCount-maxLagRoundCount)%maxClearingRoundCount]
-	due.ClearedIndex = oldest.ClearedIndex
 	for index, progress := range voters {
-		isCurrent := progress.AcknowledgedIndex >= due.AcknowledgedIndex && progress.ClearedIndex >= due.ClearedIndex
+		dueClearedIndex := oldest.ClearedIndex
+		if progress.HasFaultyTimebase {
+			dueClearedIndex = due.ClearedIndex
+		}
+		isCurrent := progress.AcknowledgedIndex >= due.AcknowledgedIndex && progress.ClearedIndex >= dueClearedIndex
 		if m.stableRoundCounts[index]++; due.AcknowledgedIndex == 0 || linked&(1<<index) == 0 || !isCurrent {
 			m.stableRoundCounts[index] = 0
 		}
@@ -72,15 +79,16 @@ func (m *Monitor) selectStable(minRoundCount int) (stable Voters) {
 
 // DeferRequest reports whether the leader should wait for a handover instead of excluding two voters.
 // It must be called once in each round, with the results of Table.SelectBetterLinked.
-func (m *Monitor) DeferRequest(possible, certain Voters) bool {
+// The reports of distant voters are extraRoundCount older.
+func (m *Monitor) DeferRequest(possible, certain Voters, extraRoundCount int) bool {
 	if m.deferredRoundCount++; possible == 0 {
 		m.deferredRoundCount = 0
 	}
 	if m.certainRoundCount++; certain == 0 {
 		m.certainRoundCount = 0
 	}
-	isDeferred := possible != 0 && m.deferredRoundCount <= maxDeferredRoundCount
-	if m.successors = 0; isDeferred && m.certainRoundCount >= handoverRoundCount {
+	isDeferred := possible != 0 && m.deferredRoundCount <= maxDeferredRoundCount+extraRoundCount
+	if m.successors = 0; isDeferred && m.certainRoundCount >= handoverRoundCount+extraRoundCount {
 		m.successors = certain
 	}
 	return isDeferred

@@ -169,7 +169,7 @@ func (t *Table) StartRound(local Local, demand Demand) *wire.SyncState {
 		GrantedTriples: uint32(t.ownTriples &^ t.withheld), ExpiredTriples: uint32(t.expired), ExpiryId: t.expiryID,
 		ReadTriples: uint32(t.getReadTriples()), BarrierTerm: t.barrier.Term, BarrierIndex: t.barrier.Index,
 		RequestedTriple: uint32(t.requested), LeadsFourVoters: demand.leadsFourVoters(),
-		ReturnedTriples: uint32(returned), GrantedVoters: uint32(t.holders),
+		ReturnedTriples: uint32(returned), GrantedVoters: uint32(t.holders), TimebasesDisagree: t.config.Timebases.HasDisagreement(),
 	}
 	for index, p := range &t.peers {
 		state.AnsweredIncarnations[index], state.AnsweredRounds[index] = p.state.GetIncarnation(), p.state.GetRound()

@@ -79,14 +79,17 @@ func (v *voter) getDemand(round Round, current *wire.Membership) Demand {
 	var progress [voterCount]Progress
 	for index := range progress {
 		raftID := v.getVoterRaftID(current, index)
-		progress[index] = Progress{AcknowledgedIndex: round.AcknowledgedIndexes[raftID], ClearedIndex: round.ClearedIndexes[raftID]}
+		progress[index] = Progress{
+			AcknowledgedIndex: round.AcknowledgedIndexes[raftID], ClearedIndex: round.ClearedIndexes[raftID],
+			HasFaultyTimebase: v.table.hasFaultyTimebase(index),
+		}
 	}
 	majority := Progress{
 		AcknowledgedIndex: round.Quorum.GetMajorityValue(round.AcknowledgedIndexes),
 		ClearedIndex:      round.Quorum.GetMajorityValue(round.ClearedIndexes),
 	}
 	responsive := v.monitor.ObserveRound(v.table.GetLinkedVoters(), progress, majority)
-	if v.monitor.DeferRequest(v.table.SelectBetterLinked(responsive)) {
+	if possible, certain := v.table.SelectBetterLinked(responsive); v.monitor.DeferRequest(possible, certain, round.ExtraRoundCount) {
 		responsive = 0
 	}
 	return Demand{Responsive: responsive, IsLeader: true}
@@ -112,7 +115,14 @@ func (v *voter) advanceCampaign(campaign Campaign, current *wire.Membership) (vo
 		return 0
 	}
 	// A voter with four links needs no pin. It may be unable to win, so only the first campaign yields to it.
-	if _, certain := v.table.SelectBetterLinked(voted); certain != 0 && campaign.IsFirstCampaign() {
+	_, certain := v.table.SelectBetterLinked(voted)
+	for index := range listIndexes(certain) {
+		// It would need the vote of this candidate, whose log is longer.
+		if Voters(v.table.getRecentState(index).GetLinkedVoters()) != allVoters && campaign.HasShorterLog(v.voterNames[index]) {
+			certain &^= 1 << index
+		}
+	}
+	if certain != 0 && campaign.IsFirstCampaign() {
 		return 0
 	}
 	return voted
