@@ -132,7 +132,7 @@ var manyClockFaultMutants = []mutant{
 	{
 		name:            "an isolated voter forgets a step back",
 		edits:           []edit{{backwardStepFile, "isRecent(now) }) < narrowingVoterCount", "isRecent(now) }) < 0"}},
-		scenario:        "TestIsolatedFreezesEndNoCoverOfABackwardStep",
+		scenario:        "TestIsolatedVoterLearnsOfAStepBackThatItsFreezeHasHidden",
 		testPackage:     "protocol/clock",
 		expectedFailure: `does not contain true time|GetInterval fails`,
 	},

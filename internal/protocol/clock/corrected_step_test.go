@@ -139,3 +139,21 @@ func TestLaggingBaselinesHideNoStepBack(t *testing.T) {
 		c.requireNarrowIntervals()
 	})
 }
+
+// The step never became common at the isolated voter, and two voters are too few to move its baseline without it.
+func TestIsolatedVoterLearnsOfAStepBackThatItsFreezeHasHidden(t *testing.T) {
+	const step = -1500 * time.Millisecond
+	c := newFullCluster(t, voterCount, nearSiteDelay)
+	isolated := c.nodes[0]
+	isolated.extraDelay = time.Hour
+	c.runFor(settleDuration, nil)
+	c.stepWitnesses(c.nodes, step)
+	c.runFor(2*settleDuration, nil)
+	setDown(c.nodes[2:4], true)
+	c.freezeTogether([]*testNode{isolated}, step.Abs())
+	c.runFor(12*time.Second, nil)
+	isolated.extraDelay = 0
+	c.runFor(settleDuration, nil)
+	c.runAndVerify(4 * time.Second)
+	c.requireReason("", isolated, c.nodes[1], c.nodes[4])
+}
