@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"slices"
 	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
@@ -29,17 +30,23 @@ func (d *recoveryDriver) measureRoundTrip(peer *peers.Peer, status *wire.Recover
 	}
 }
 
+// maxSourceLag is by how many entries a source may trail another. A voter whose disk hangs would block the transfer, and a replica
+// that has just started knows only its applied index. An idle leader appends that many entries in 5 s.
+const maxSourceLag = 50
+
 // catchUp fetches the history through minIndex from the nearest voter that has applied it. The replica keeps raftID.
 func (d *recoveryDriver) catchUp(raftID, minIndex uint64) {
 	if d.diskWork.IsFetching() || minIndex <= d.node.summary.Index {
 		return
 	}
 	var sources []string
+	var maxIndex uint64
 	for _, node := range d.ListSources() {
 		if peer := d.node.peers.GetPeer(node.Name); peer.IsReachable(d.node.tick) && peer.AppliedIndex >= minIndex {
-			sources = append(sources, node.Name)
+			sources, maxIndex = append(sources, node.Name), max(maxIndex, peer.AppliedIndex)
 		}
 	}
+	sources = slices.DeleteFunc(sources, func(node string) bool { return d.node.peers.GetPeer(node).AppliedIndex+maxSourceLag < maxIndex })
 	if len(sources) > 0 {
 		d.fetchTransfer(sources[d.catchUpCount%len(sources)], raftID, minIndex)
 		d.catchUpCount++
