@@ -78,7 +78,7 @@ func (s *service) Explain(ctx context.Context, request *pb.CheckRequest) (*pb.Ex
 	if check.Quorum {
 		read = s.Replica.ReadByQuorum
 	}
-	return runTimedQuery(ctx, s, read, (*queries.Reader).ExplainCheckAtBoundaries, request)
+	return runTimedQuery(ctx, s, read, queries.ExplainCheckAtBoundaries, request)
 }
 
 func (s *service) ListSubjects(ctx context.Context, request *pb.ListSubjectsRequest) (*pb.ListSubjectsResponse, error) {

@@ -6,9 +6,9 @@ import (
 	"polaris.example/grantd/internal/wire"
 )
 
-// ExplainCheckAtBoundaries is ExplainCheck, and also sets SessionExpiresAt if a deny rule denies only
+// ExplainCheckAtBoundaries is Reader.ExplainCheck, and also sets SessionExpiresAt if a deny rule denies only
 // because interval contains the boundary between two memberships that it excepts. A session crosses that boundary.
-func (r *Reader) ExplainCheckAtBoundaries(caller *wire.Caller, request *pb.CheckRequest, interval model.Interval,
+func ExplainCheckAtBoundaries(r *Reader, caller *wire.Caller, request *pb.CheckRequest, interval model.Interval,
 ) (*pb.ExplainResponse, error) {
 	response, err := r.ExplainCheck(caller, request, interval)
 	if response.GetDecision().GetReason() != pb.Reason_DENIED_BY_RULE {

@@ -6,6 +6,7 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/base/testutil"
+	"polaris.example/grantd/internal/state/queries"
 	"polaris.example/grantd/internal/state/statetest"
 )
 
@@ -21,7 +22,7 @@ func TestExplainHasASessionExpiryBetweenTwoExemptionsWithoutAGap(t *testing.T) {
 		f.RunWrite("admin", `put_deny_rule {name: "freeze" resource: "docs/**" actions: "read"
 			except_groups: "early" except_groups: "late" ttl {seconds: 3600}}`)
 		f.Now = boundary.Add(-statetest.IntervalWidth / 2)
-		response, err := f.NewReader().ExplainCheckAtBoundaries(statetest.NewCaller("dan"),
+		response, err := queries.ExplainCheckAtBoundaries(f.NewReader(), statetest.NewCaller("dan"),
 			&pb.CheckRequest{Subject: "dan", Action: "read", Resource: "docs/a"}, f.GetInterval())
 		testutil.RequireNoError(t, err)
 		testutil.RequireEqual(t, "reason", response.Decision.Reason, pb.Reason_DENIED_BY_RULE)
