@@ -190,7 +190,9 @@ func TestLargeApplyDoesNotInterruptAMovedMember(t *testing.T) {
 			formatFile(bothGroups, fmt.Sprintf(oldMember, "u0")+fmt.Sprintf(newMember, "filler0"), oldGrant),
 			formatFile(bothGroups, formatAll(newMember), newGrant),
 		},
-		"into a new group": {formatFile("{name: old}", formatAll(oldMember), oldGrant), formatFile("{name: new}", formatAll(newMember), newGrant)},
+		"into a new group": {
+			formatFile("{name: old}", formatAll(oldMember), oldGrant), formatFile("{name: new}", formatAll(newMember), newGrant),
+		},
 		"from direct grants": {
 			formatFile(bothGroups, "", newGrant+formatAll(directGrant)), formatFile(bothGroups, formatAll(newMember), newGrant),
 		},
@@ -252,8 +254,8 @@ func TestExemptionDoesNotReachADelegationOfAMovedMember(t *testing.T) {
 func TestKnownIssueLargeApplyInterruptsMembersThatMoveWithAGrant(t *testing.T) {
 	formatFile := func(group string) string {
 		member := "- {group: " + group + ", subject: %s}\n"
-		return fmt.Sprintf(moveFormat, "{name: old}, {name: new}", fmt.Sprintf(member, "u0")+formatFillers(member)+"- {group: new, subject: u1}\n",
-			"- {group: "+group+", actions: read, resource: a}")
+		members := fmt.Sprintf(member, "u0") + formatFillers(member) + "- {group: new, subject: u1}\n"
+		return fmt.Sprintf(moveFormat, "{name: old}, {name: new}", members, "- {group: "+group+", actions: read, resource: a}")
 	}
 	f := newApplyFixture(t)
 	testutil.ExpectFailure(t, "which both files allow", func() error { return f.findInterruption(formatFile("old"), formatFile("new")) })

@@ -38,7 +38,8 @@ func (s *Server) RestoreBackup(image []byte, logger *slog.Logger) (*Server, erro
 	s.replica.mutex.Lock()
 	r.startTime, r.timeOffset = s.replica.startTime, s.replica.timeOffset
 	s.replica.mutex.Unlock()
-	if _, err := r.applyEntry(&wire.LogEntry{ColdStart: &wire.ColdStart{Members: r.GetSummary().Membership.Members, DataLoss: true}}); err != nil {
+	coldStart := &wire.ColdStart{Members: r.GetSummary().Membership.Members, DataLoss: true}
+	if _, err := r.applyEntry(&wire.LogEntry{ColdStart: coldStart}); err != nil {
 		return nil, err
 	}
 	// New operation IDs are admitted again after this.

@@ -14,7 +14,10 @@ import (
 // This file has the owned items that both the state machine and "grantd apply" use. They are stored, so their forms must not change.
 
 // The prefixes of the owned items that name no object.
-const MarkerKeyPrefix, LockKeyPrefix = "marker ", "lock "
+const (
+	MarkerKeyPrefix = "marker "
+	LockKeyPrefix   = "lock "
+)
 
 // The kinds of markers. Each is also its marker's value.
 const (
