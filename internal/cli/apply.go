@@ -35,7 +35,7 @@ It needs the admin role, or the auditor role with --dry-run.`,
 	isDryRun := flags.Bool("dry-run", false, "print the difference, and write nothing")
 	flags.BoolVar(&options.Prune, "prune", false, "delete what the file's owner has, and the file no longer declares")
 	flags.BoolVar(&options.TakeOwnership, "take-ownership", false, "move the declared objects of another owner to this file")
-	flags.BoolVar(&options.RestoreRevoked, "restore-revoked", false, "create the declared grants and memberships that were revoked by hand")
+	flags.BoolVar(&options.RestoreRevoked, "restore-revoked", false, "create the declared items that were revoked by hand")
 	flags.BoolVar(&options.AcceptReusedNames, "accept-reused-names", false, "give the declared items to the new users of leavers' subjects")
 	hasExitCode := flags.Bool("exit-code", false, "exit with 1 if there is a difference")
 	timeFormat := addTimeFormatFlags(flags)

@@ -39,6 +39,24 @@ func TestPruneNeedsNoMarker(t *testing.T) {
 	f.runCommands("check u0 read a")
 }
 
+const authorityFormat = fileHeader + "roles: [{role: admin, subject: u1}]\n" +
+	"entitlements: [{name: e, resource: a, actions: [%s], required_approvals: 0, requesters: {subjects: u0}}]"
+
+func TestApplyDoesNotReturnARemovedRoleOrARevokedEntitlement(t *testing.T) {
+	f := newApplyFixture(t)
+	content, removals := fmt.Sprintf(authorityFormat, "read"), []string{"entitlement revoke e", "role remove u1 admin"}
+	f.applyFile(content, "")
+	f.applyInSteps(fileHeader, 3) // What a run has removed itself returns without a flag, also if that run was killed.
+	f.applyFile(content, "", "+ entitlement e")
+	f.runCommands(removals...)
+	f.expectNoWrite(func() {
+		f.expectCommand(2, content, "apply -", "entitlement e is omitted", "role admin subject=u1 is omitted")
+	})
+	f.applyFile(content, "--restore-revoked", "2 to create")
+	f.runCommands(removals...)
+	f.expectCommand(2, fmt.Sprintf(authorityFormat, "write"), "apply -", "+ entitlement e", "role admin subject=u1 is omitted")
+}
+
 // purgeRevokedRecords advances the time until the cluster has removed the records that are revoked now.
 func (f *applyFixture) purgeRevokedRecords() {
 	for _, step := range []time.Duration{2 * time.Hour, 2 * time.Minute, 0, 0, 0, 0, 0, 0} {

@@ -16,6 +16,8 @@ import (
 const (
 	// revokedMarker has the digests of an item that was revoked by hand, and of its reason. It outlasts the revoked record.
 	revokedMarker = "revoked"
+	// createdMarker has a role or an entitlement, and as its value a digest of the declaration with which it has existed.
+	createdMarker = "created"
 	// reuseMarker has a subject, and as its value the index of the reuse that an admin has accepted.
 	reuseMarker = "reuse"
 	// ruleEndMarker has a deny rule, and as its value a digest of the declared validity.
@@ -62,6 +64,7 @@ func (p *planner) planMarkers() {
 	if p.skipsLock = p.state.lacksClock() && p.onlyRemovesAccess(); p.skipsLock {
 		return
 	}
+	p.planCreatedMarkers()
 	// The marker of an undeclared record cannot wait, because the next run may declare its item again.
 	lacksEndedMarker := false
 	for key, records := range p.state.endedRecordsByKey {

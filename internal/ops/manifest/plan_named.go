@@ -28,7 +28,8 @@ func (p *planner) planNamedItem(item Item, records []Record) {
 	}
 	condition, _ := present.(*pb.Condition)
 	filter := deletedGroupFilter{p}
-	if item.Kind == Role && present == nil && p.withholdCreation(item) || filter.withholdDisabledCondition(item, condition) {
+	if item.Kind == Role && present == nil && p.withholdCreation(item) || filter.withholdDisabledCondition(item, condition) ||
+		present == nil && p.withholdRemovedObject(item) {
 		return
 	}
 	if item.Kind == DenyRule {

@@ -18,6 +18,7 @@ import (
 
 const (
 	suspendedCause   = "its subject is suspended"
+	revokedCause     = "it was revoked by hand or by a suspension; remove or change the item, or give --restore-revoked"
 	unconfirmedCause = `the subject waits for "grantd person confirm"`
 	// scimSubject is the caller of the writes of SCIM.
 	scimSubject = "service:scim"
@@ -92,8 +93,7 @@ func (p *planner) withholdCreation(item Item) (isWithheld bool) {
 		p.addWarning(item, suspendedCause)
 	case len(p.state.recordsByKey[item.GetKey()]) == 0 && p.withholdFromSubject(item, item.GetKey(), subject):
 	case isRevoked:
-		p.Withheld = append(p.Withheld, formatOmission(item, item.GetKey(),
-			"it was revoked by hand or by a suspension; remove or change the item, or give --restore-revoked"))
+		p.Withheld = append(p.Withheld, formatOmission(item, item.GetKey(), revokedCause))
 	default:
 		return false
 	}
