@@ -36,6 +36,7 @@ var boundedReads = []boundedRead{
 	{"ExplainCheck", "churned", `subject: "churned" action: "read" resource: "docs/a"`, searchReadStepCount},
 	{"ExportAudit", "auditor", ``, searchReadStepCount},
 	{"GetGrant", "user0", `grant_id: "GROUP_GRANT"`, pointReadStepCount},
+	{"GetRequest", "user1", `request_id: "REQUEST_WITHOUT_SETS"`, pointReadStepCount},
 	// The read of a pending request decodes the action sets of its entitlement, to omit the actions that they have lost.
 	{"GetRequest", "user1", `request_id: "REQUEST0"`, pointReadStepCount + decodedSetsStepCount},
 	{"ListActionSets", "job", ``, pageReadStepCount},

@@ -123,6 +123,10 @@ func (s *expensiveState) addEntitlements(random *rand.Rand) {
 		result := s.RunWrite("user0", `request_access {entitlement: "access%d" actions: "read" justification: "incident"}`, index)
 		s.placeholders = append(s.placeholders, fmt.Sprint("REQUEST", index), result.Request.RequestId)
 	}
+	s.RunWrite("admin", `create_entitlement {entitlement {name: "plain" resource: "docs/**" actions: "read"
+		requesters {subjects: "user0"} approvers {subjects: "user1"} required_approvals: 1}}`)
+	result := s.RunWrite("user0", `request_access {entitlement: "plain" actions: "read" justification: "incident"}`)
+	s.placeholders = append(s.placeholders, "REQUEST_WITHOUT_SETS", result.Request.RequestId)
 }
 
 const expensiveDefinition = `resource: "docs/**" ALL_SETS requesters {stored_groups: "top"}

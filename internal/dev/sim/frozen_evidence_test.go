@@ -62,11 +62,16 @@ func TestEvidenceOfFrozenVotersConfirmsNoWrongWitness(t *testing.T) {
 
 // b1 probes its own wrong witness, b2 forwards an observation from before the freeze, and only the baseline of c1 shows the time.
 func TestBaselineOfARunningVoterCorrectsTwoWrongWitnesses(t *testing.T) {
+	t.Run("current replies", func(t *testing.T) { checkBesideTwoWrongWitnesses(t, false) })
+	t.Run("replies of version 0.5.0", func(t *testing.T) { checkBesideTwoWrongWitnesses(t, true) })
+}
+
+func checkBesideTwoWrongWitnesses(t *testing.T, omitsEvidenceRound bool) {
 	const duration = 300 * time.Millisecond
 	s := newScenario(t, Options{Seed: 1, MayFreeze: true})
 	// As a voter of version 0.5.0 does, b2 does not say that its witness has answered no probe.
 	s.network.intercept = func(_ link, envelope *wire.Envelope) bool {
-		if reply := envelope.GetLeaseReply(); reply != nil {
+		if reply := envelope.GetLeaseReply(); reply != nil && omitsEvidenceRound {
 			reply.EvidenceRound = nil
 		}
 		return false

@@ -88,17 +88,19 @@ func TestDeadWitnessOfTheLeaderStallsWritesForAtMostASecond(t *testing.T) {
 }
 
 func TestRoundOverrulesNoConfirmerThatIsAhead(t *testing.T) {
-	newScenario(t, getConfirmedOptions(1)).checkAfterThreeFreezesWithAWrongWitness(modeUnary)
+	for _, omitsEvidenceRound := range []bool{false, true} {
+		newScenario(t, getConfirmedOptions(1)).checkAfterThreeFreezesWithAWrongWitness(modeUnary, omitsEvidenceRound)
+	}
 }
 
 // The local witness is the wrong one, so the other voters must probe theirs.
 func TestOldEvidenceOfTwoFrozenVotersConfirmsNoWrongWitnessOfAThird(t *testing.T) {
-	newScenario(t, getConfirmedOptions(1)).checkAfterThreeFreezesWithAWrongWitness(modeQuorum)
+	newScenario(t, getConfirmedOptions(1)).checkAfterThreeFreezesWithAWrongWitness(modeQuorum, false)
 }
 
 // checkAfterThreeFreezesWithAWrongWitness sends checks to a frozen follower, whose witness is behind by the length of the freeze.
 // The leader is frozen too, because its entries would raise the floor above that witness.
-func (s scenario) checkAfterThreeFreezesWithAWrongWitness(mode checkMode) {
+func (s scenario) checkAfterThreeFreezesWithAWrongWitness(mode checkMode, omitsEvidenceRound bool) {
 	const freezeDuration = 300 * time.Millisecond
 	s.runFor(time.Second)
 	frozen := s.listLeaderAndOnePerOtherSite()
@@ -109,7 +111,7 @@ func (s scenario) checkAfterThreeFreezesWithAWrongWitness(mode checkMode) {
 	s.network.intercept = func(path link, envelope *wire.Envelope) bool {
 		if reply := envelope.GetLeaseReply(); reply != nil && !isFrozen(path.from) && isFrozen(path.to) {
 			reply.Evidence, reply.Baseline = nil, nil
-		} else if reply != nil && mode != modeQuorum {
+		} else if reply != nil && omitsEvidenceRound {
 			// With replies as from version 0.5.0, only the confirmer exposes the freeze.
 			reply.EvidenceRound = nil
 		}
