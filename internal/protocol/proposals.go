@@ -65,7 +65,7 @@ func (l *leadership) takeReceipts(raftID uint64) []*wire.ProposalReceipt {
 // getLatestArrivalTime returns 0 unless the leader lacks a clock. The report of a removal then counts the grants that outlast the result.
 func (l *leadership) getLatestArrivalTime() model.Time {
 	n := l.node
-	if bounds := n.GetTimeBounds(); bounds.IsConfirmed && n.summary.HasRule(migration.RevocationsRecordTheirArrival) &&
+	if bounds := n.GetTimeBounds(); bounds.IsConfirmed && n.summary.GetClusterFormat() >= migration.Format6 &&
 		n.clocks.getClockFailure() != nil {
 		return bounds.Latest
 	}

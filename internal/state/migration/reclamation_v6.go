@@ -4,6 +4,3 @@ package migration
 // it can be retried or the group's memberships are stored.
 // Without it, a revocation stays until the expiry of its grants, even if they are purged earlier.
 var RevocationsFollowTheirRecords = newRule(Format6, "RevocationsFollowTheirRecords")
-
-// RevocationsRecordTheirArrival stores with the revocation of a subject, during a clock outage, the leader's upper bound of the time.
-var RevocationsRecordTheirArrival = newRule(Format6, "RevocationsRecordTheirArrival")

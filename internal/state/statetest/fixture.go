@@ -115,7 +115,7 @@ func (f *Fixture) NewEntry(caller *wire.Caller, writes ...*pb.Write) *wire.LogEn
 	}
 	if len(writes) > 0 {
 		entry.Proposals = []*wire.Proposal{{Caller: caller, Writes: writes, Format: uint32(migration.LatestFormat)}}
-		if f.ClockFailure != "" && f.Machine.GetSummary().HasRule(migration.RevocationsRecordTheirArrival) {
+		if f.ClockFailure != "" && f.Machine.GetSummary().GetClusterFormat() >= migration.Format6 {
 			entry.Proposals[0].LatestArrivalUnixNanos = int64(f.GetInterval().Latest)
 		}
 	}

@@ -147,7 +147,7 @@ func RevokeSubject(e *execution.Context, subject string) {
 	if e.HasRule(migration.RevocationsRecordClockOutage) {
 		revocation.LacksClock = e.ClockFailure != nil
 	}
-	if revocation.GetLacksClock() && e.HasRule(migration.RevocationsRecordTheirArrival) {
+	if revocation.GetLacksClock() {
 		revocation.LatestArrivalUnixNanos = int64(e.LatestArrival)
 	}
 	e.Grants.RevokeGrantee(subject, e.NewGrantID(), revocation)
