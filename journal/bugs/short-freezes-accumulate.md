@@ -13,5 +13,6 @@
   A voter that is alone in its site lags until another baseline is wholly ahead. `Baseline` has a new field, which earlier versions ignore.
 - **Remains.** Freezes that stop both voters of every site together, or voters that are all over 5 ms apart, still accumulate. A freeze that is shorter than the delay to the nearest running voter gives the same readings
   as a step of the witness together with a change of the delays. Following it risks a wrong allow, and not following it only a refusal.
+- **Also remains.** The interval covers such a lag beyond `max_clock_uncertainty`. With round trips of 400 ms, one simulator seed of 480 had intervals of up to 524 ms for that reason (`TestKnownIssueShortFreezeOfADistantSiteRaisesTheLimitOfTheWidth`).
 - **What was kept.** Three voters no longer lower the upper bound of a baseline that has not widened: after three short freezes they cut true time out of it (`TestFreezesInTurnDoNotAccumulate`, with a mutant).
 - **Tests.** `TestVotersOfOneSiteRepairShortFreezes` and `TestSharedBoundFollowsNoSmallSteps`, with mutants, and `TestShortFreezesInTurnLeaveNoLag`. `TestKnownIssueShortFreezesInTurnAccumulate` is expected to fail.

@@ -60,4 +60,5 @@ The seeds still require service from any three healthy voters. A [handover](../b
 - The rule covers one image. A second resume before the first has been exposed or has caught up counts as a second image, and so does a replaced machine that still runs.
 - A leader's image can still append a second version of an entry. If voters that hold either version have restarted, the cluster stops for an operator. It gives no wrong answer.
 - If the disks of two members of a pinned triple hang before the excluded voters are back, writes wait until one of those disks works. Once both replicas are stopped, `confirm-disks` also ends that wait.
+  A cold start beside two hung disks was rejected on paper. Neither stores its retirement, so those two and one memory image of the third would again be the pinned triple, and could commit beside the new membership.
 - `continuous` machines have no sync leases. They are declared never to be paused, so they keep their timing.

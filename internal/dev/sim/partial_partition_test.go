@@ -63,8 +63,8 @@ func TestVoterThatHearsAnIsolatedLeaderDelaysTheElectionBriefly(t *testing.T) {
 			s.network.blockTraffic(s.machines, []*machine{leader})
 			s.network.blockTraffic([]*machine{leader}, s.getOthers(s.getMachine("a2")))
 			s.getOthers(append(healthy, leader)...)[0].process.minTaskDelay = time.Hour
-			if latency := s.measureWrite(s.getMachine("c1")); latency > 2500*time.Millisecond {
-				t.Errorf("the write took %v of simulated time, expected at most 2.5s", latency)
+			if latency := s.measureWrite(s.getMachine("c1")); latency > 1800*time.Millisecond {
+				t.Errorf("the write took %v of simulated time, expected at most 1.8s", latency)
 			}
 		})
 	}

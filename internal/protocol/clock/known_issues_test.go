@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"polaris.example/grantd/internal/base/testutil"
+	"polaris.example/grantd/internal/protocol/clock"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -64,6 +65,20 @@ func TestKnownIssueLongClockOutageKeepsAFalseFreeze(t *testing.T) {
 	testutil.ExpectFailure(t, "still reports a freeze", func() error {
 		if node.tracker.DetectFreeze(false, c.readClocks(node)) {
 			return fmt.Errorf("%s still reports a freeze", node.name)
+		}
+		return nil
+	})
+}
+
+// Both voters of a distant site freeze for less than a round trip, so no baseline is wholly ahead of theirs.
+func TestKnownIssueShortFreezeOfADistantSiteRaisesTheLimitOfTheWidth(t *testing.T) {
+	c := newFullCluster(t, voterCount, farSiteDelay)
+	node := c.nodes[0]
+	c.freezeTogether(c.nodes[:2], farSiteDelay*3/2)
+	c.runAndVerify(2 * settleDuration)
+	testutil.ExpectFailure(t, "admits intervals of", func() error {
+		if limit := node.estimate.GetMaxUncertainty(); limit > clock.DefaultMaxUncertainty {
+			return fmt.Errorf("%s admits intervals of %v, expected at most %v", node.name, limit, clock.DefaultMaxUncertainty)
 		}
 		return nil
 	})
