@@ -102,9 +102,17 @@ func (r *Replica) Write(ctx context.Context, caller *wire.Caller, writes []*pb.W
 	}
 	// The revocations have run, so an earlier write that ran now would be out of order. It keeps its refusal.
 	retried := slices.DeleteFunc(refused, func(write *pb.Write) bool { return !retries[write] })
-	outcomes, err := r.submitWrites(ctx, caller, retried, retries)
+	return replaceRefusals(writes, results, retried, func() ([]*pb.WriteResult, error) { return r.submitWrites(ctx, caller, retried, retries) })
+}
+
+// replaceRefusals gives retried, a subsequence of writes, the results of submitRetries.
+func replaceRefusals(
+	writes []*pb.Write, results []*pb.WriteResult, retried []*pb.Write, submitRetries func() ([]*pb.WriteResult, error),
+) ([]*pb.WriteResult, error) {
+	outcomes, err := submitRetries()
 	if err != nil {
-		return nil, err
+		// Any other error would say that no write of the call has taken effect.
+		return nil, forwarder.ErrOutcomeUnknown
 	}
 	for index, write := range writes {
 		if len(retried) > 0 && write == retried[0] {
