@@ -64,7 +64,7 @@ func (p *planner) planMarkers() {
 	if p.skipsLock = p.state.lacksClock() && p.onlyRemovesAccess(); p.skipsLock {
 		return
 	}
-	p.planCreatedMarkers()
+	creationTracker{p}.planCreatedMarkers()
 	// The marker of an undeclared record cannot wait, because the next run may declare its item again.
 	lacksEndedMarker := false
 	for key, records := range p.state.endedRecordsByKey {

@@ -9,9 +9,12 @@ import (
 // The cluster keeps no record of a removed role, and none with an owner of a revoked entitlement. A createdMarker therefore
 // says that the object has existed as declared. A run stores it after the creation, and releases it before its own removal.
 
+// creationTracker reads and plans those markers.
+type creationTracker struct{ *planner }
+
 func (k *Kind) hasCreatedMarker() bool { return k == Role || k == Entitlement }
 
-func (p *planner) getCreatedKey(item Item) string {
+func (p creationTracker) getCreatedKey(item Item) string {
 	return entity.NewMarkerKey(p.Owner, createdMarker, hashValues(item.GetKey()))
 }
 
@@ -20,8 +23,8 @@ func hashDeclaration(item Item) string {
 }
 
 // withholdRemovedObject takes a role or an entitlement that does not exist, and reports its omission if anything but a plan has removed it.
-func (p *planner) withholdRemovedObject(item Item) (isWithheld bool) {
-	if p.Owner == "" || !item.Kind.hasCreatedMarker() || p.RestoreRevoked || (revocationFinder{p}).isRestoredByReuse(item) ||
+func (p creationTracker) withholdRemovedObject(item Item) (isWithheld bool) {
+	if p.Owner == "" || !item.Kind.hasCreatedMarker() || p.RestoreRevoked || revocationFinder(p).isRestoredByReuse(item) ||
 		p.state.ownersByKey[p.getCreatedKey(item)] != hashDeclaration(p.itemsByKey[item.GetKey()][0]) {
 		return false
 	}
@@ -30,7 +33,7 @@ func (p *planner) withholdRemovedObject(item Item) (isWithheld bool) {
 }
 
 // planCreatedMarkers must follow the planning of all objects.
-func (p *planner) planCreatedMarkers() {
+func (p creationTracker) planCreatedMarkers() {
 	isRemoved, isAdded := map[string]bool{}, map[string]bool{}
 	for _, planned := range p.listWrites(phaseClear, phaseReservePrefix, phaseAuthorize) {
 		write, key := planned.write, planned.change.Key

@@ -93,7 +93,7 @@ func (p *planner) listSteps() []step {
 			p.separatePhases(phaseGrant, phaseAddMember), p.separatePhases(undeny...))
 	default:
 		if !needsSteps && !p.skipsLock {
-			access = p.orderBySubject()
+			access = subjectOrderer{p}.orderBySubject()
 		}
 		if access == nil {
 			// A new grant must reach no removed member, and a new member no revoked grant. A decision uses a single grant,

@@ -8,6 +8,9 @@ import (
 	pb "polaris.example/grantd/api/grantdv1"
 )
 
+// subjectOrderer orders the writes of a large plan by their subjects.
+type subjectOrderer struct{ *planner }
+
 // subjectOrder divides the grants, revokes and membership writes of a plan that changes no definition, so that a subject whose
 // access moves to another group or grant gets all of its writes in one atomic batch.
 type subjectOrder struct {
@@ -31,7 +34,7 @@ func (w plannedWrite) changesMembership() bool {
 	return w.write.GetAddMember() != nil || w.write.GetRemoveMember() != nil
 }
 
-func (p *planner) newSubjectOrder() (o subjectOrder) {
+func (p subjectOrderer) newSubjectOrder() (o subjectOrder) {
 	writesBySubject := map[string][]plannedWrite{}
 	for _, planned := range p.listWrites(phaseGrant, phaseAddMember, phaseRevoke, phaseRemoveMember) {
 		item := planned.change.item
@@ -67,7 +70,7 @@ func (p *planner) newSubjectOrder() (o subjectOrder) {
 
 // hasPolicyGroups reports whether a deny rule, a condition or the approvers of an entitlement name a stored group. A new member
 // can then use, or approve, what a subject that has yet to lose its access has delegated or requested.
-func (p *planner) hasPolicyGroups() bool {
+func (p subjectOrderer) hasPolicyGroups() bool {
 	namesGroups := func(item Item) bool {
 		entitlement, _ := item.Spec.(*pb.Entitlement)
 		return len(entitlement.GetApprovers().GetStoredGroups()) > 0 ||
@@ -83,7 +86,7 @@ func (p *planner) hasPolicyGroups() bool {
 
 // orderBySubject returns the steps of phaseGrant, phaseAddMember, phaseRevoke, phaseRemoveMember and phaseEntitle.
 // It returns nil if writes that depend on each other exceed one atomic batch.
-func (p *planner) orderBySubject() []step {
+func (p subjectOrderer) orderBySubject() []step {
 	o, hasPolicyGroups := p.newSubjectOrder(), p.hasPolicyGroups()
 	if len(o.shared) > 0 || hasPolicyGroups {
 		o.moves = [][]plannedWrite{slices.Concat(o.shared, slices.Concat(o.moves...))}

@@ -29,7 +29,7 @@ func (p *planner) planNamedItem(item Item, records []Record) {
 	condition, _ := present.(*pb.Condition)
 	filter := deletedGroupFilter{p}
 	if item.Kind == Role && present == nil && p.withholdCreation(item) || filter.withholdDisabledCondition(item, condition) ||
-		present == nil && p.withholdRemovedObject(item) {
+		present == nil && (creationTracker{p}).withholdRemovedObject(item) {
 		return
 	}
 	if item.Kind == DenyRule {

@@ -158,7 +158,7 @@ func (r *replay) readExport(ctx context.Context, export io.Reader) error {
 			}
 			// Security records alone lack the revocations of ordinary grants.
 			firstLost, verifier.RequiresComplete = record, true
-			listError = r.readLoweredRecords(ctx, record.GetIndex())
+			listError = readLoweredRecords(ctx, r, record.GetIndex())
 		}
 		r.report.LostRecordCount++
 		r.lost.addRecord(record)
@@ -174,7 +174,7 @@ func (r *replay) readExport(ctx context.Context, export io.Reader) error {
 }
 
 // readLoweredRecords does nothing in a format without owners.
-func (r *replay) readLoweredRecords(ctx context.Context, firstLostIndex uint64) error {
+func readLoweredRecords(ctx context.Context, r *replay, firstLostIndex uint64) error {
 	if !hasFormat(r.status, migration.Format5) {
 		return nil
 	}
@@ -182,7 +182,7 @@ func (r *replay) readLoweredRecords(ctx context.Context, firstLostIndex uint64) 
 }
 
 // listMarkerWrites returns none in a format without owners, in which apply cannot run.
-func (r *replay) listMarkerWrites() []*pb.Write {
+func listMarkerWrites(r *replay) []*pb.Write {
 	if !hasFormat(r.status, migration.Format5) {
 		return nil
 	}
@@ -239,7 +239,7 @@ func (r *replay) planWrites(ctx context.Context) ([]*pb.Write, error) {
 	byName := r.listRetentionWrites()
 	for _, write := range slices.Concat(
 		userRenames, inactiveUsers, r.lost.revocations, deactivations, formerUsers, inactiveReuses,
-		memberRemovals, groupDeletions, renames, handovers, r.listNodeRemovals(), reversals, r.listMarkerWrites(),
+		memberRemovals, groupDeletions, renames, handovers, r.listNodeRemovals(), reversals, listMarkerWrites(r),
 	) {
 		adaptFields(r.status, write) // An earlier run has executed the adapted write.
 		switch {
