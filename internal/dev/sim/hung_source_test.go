@@ -22,7 +22,8 @@ func TestReturningVoterFetchesNoImageFromAHungDisk(t *testing.T) {
 	s.runFor(8 * time.Second)
 	a1.startProcess()
 	s.requireReady(a1)
-	if log := trace.String(); !strings.Contains(log, "cause=catch-up content=image a1") || strings.Contains(log, "content=image a1 source=a2") {
+	log := trace.String()
+	if !strings.Contains(log, "cause=catch-up content=image a1") || strings.Contains(log, "content=image a1 source=a2") {
 		t.Errorf("a1 fetched no image, or fetched it from a2:\n%s", log)
 	}
 	s.expectReasonAt([]*machine{a1}, pb.Reason_ALLOWED)
