@@ -23,13 +23,14 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [An agent reused an ended sublease](agent-reused-sublease.md)
 - [An agent could repeat its snapshot for as long as writes were fast](agent-snapshot-outlasts-feed.md)
 - [On an agent's stream, a quorum check delayed the others](agent-stream-quorum-delay.md)
+- [Each update of the agents' DaemonSet failed their callers](agent-update-on-kubernetes-fails-callers.md)
 - [`--all-grants` omitted grants after their set gained an action](all-grants-omits-grants-after-new-action.md)
 - [`list-subjects --all-grants` omitted or repeated a subject after a renewal](all-grants-repeats-subject-after-renewal.md)
 - [An ambiguous reuse removed the role of another spelling](ambiguous-reuse-ignores-spellings.md)
 - [Twelve anonymous probes of 5 bytes blocked all large requests](anonymous-probes-reserve-memory.md)
 - [A tenant's group from a file became shared](applied-tenant-group-becomes-shared.md)
 - [What `apply` added reached access that the same run removed](apply-addition-reaches-removed-access.md)
-- [Open: after a restore, `apply` can return revoked access and withhold valid access](apply-after-a-replay.md)
+- [After a restore, `apply` returned revoked access and withheld valid access](apply-after-a-replay.md)
 - [An unchanged `apply` made a new hire the delegate that a leaver was](apply-appoints-next-user-as-delegate.md)
 - [Declaring a group of SCIM disconnected it](apply-disconnects-group-from-scim.md)
 - [`apply` stored the opposite of a condition that starts with `! `](apply-drops-negation-of-condition.md)
@@ -39,6 +40,7 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [`apply` refused valid JSON](apply-refuses-valid-json.md)
 - [`apply` restored a revoked grant that two items declared with different reasons](apply-restores-grant-declared-twice.md)
 - [`apply` restored a grant to everyone that an admin had revoked](apply-restores-grant-to-everyone.md)
+- [A scheduled `apply` returned a removed role and a revoked entitlement](apply-returns-removed-role.md)
 - [A syntax error named a distant line, or none](apply-syntax-error-names-wrong-line.md)
 - [A scheduled `apply` undid a revoke by hand](apply-undoes-revoke-by-hand.md)
 - [The audit archive dropped records at its disk budget](archive-drops-records-at-budget.md)
@@ -47,9 +49,11 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [One audit segment in an archive tier blocked the restore](archived-audit-segment-blocks-restore.md)
 - [`public_paths` of the ASGI middleware did not match under a root path](asgi-public-path-under-root-path.md)
 - [The ASGI middleware answered 403 to a WebSocket during an outage](asgi-websocket-status.md)
+- [An asynchronous servlet's redirect reached the client after the revoke](async-servlet-header-outlives-revoke.md)
 - [Atomic batches escaped the limit on unmatched writes and the audit quota](atomic-batch-escapes-refusal-limit.md)
 - [An atomic batch put a member into more groups than the limit](atomic-batch-exceeds-group-limit.md)
 - [Atomic batches created grants below the disk and memory reserve](atomic-batch-ignores-reserve.md)
+- [An atomic batch of revokes was refused during a clock outage](atomic-removal-needs-clock.md)
 - [The audit log listed the end of a live membership](audit-ends-a-live-membership.md)
 - [One audit record exceeded gRPC's default message size](audit-record-exceeds-message-limit.md)
 - [`audit status` omitted the archive's error](audit-status-omits-error.md)
@@ -58,7 +62,7 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [AuthZEN discovery at an agent or a test server returned unusable URLs](authzen-discovery-without-tls.md)
 - [One item of the wrong JSON type failed a whole AuthZEN batch](authzen-item-fails-batch.md)
 - [Open: backups are not signed](backups-are-unsigned.md)
-- [Open: behind a load balancer, a revoke waits its whole timeout for a paused replica](balanced-call-waits-for-paused-replica.md)
+- [Behind a load balancer, a revoke waited its whole timeout for a paused replica](balanced-call-waits-for-paused-replica.md)
 - [Behind a load balancer, a client stayed at a failed replica](balanced-client-stays-at-failed-replica.md)
 - [Restarts during a clock outage lost the baseline](baseline-lost-in-clock-outage.md)
 - [After a stall, `BatchCheck` denied a grant a second before its expiry](batch-check-denies-after-stall.md)
@@ -72,29 +76,39 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [The benchmark's writes arrived at times that the seed did not determine](benchmark-arrivals-depend-on-timing.md)
 - [A blocked HTTP/1.0 download that was cut off looked complete](blocked-download-looks-complete.md)
 - [A blocked send of a gRPC stream succeeded long after a revoke](blocked-send-outlives-revoke.md)
+- [A handler that blocked the event loop sent its response long after the revoke](blocking-handler-outlives-revoke.md)
 - [One broken link of the first voter prevented every cold start](broken-link-prevents-cold-start.md)
 - [The audit log omitted the end of a delegation from a bundle's further grants](bundle-delegation-has-no-end.md)
 - [A request for one part of a bundle got another part's actions](bundle-part-gets-other-actions.md)
 - [The shipped Caddyfile refused every request with a scoped checker or a grant to everyone](caddy-health-check-needs-a-denial.md)
 - [An opaque request target skipped the check behind Caddy](caddy-opaque-target.md)
+- [A time daemon slewed the clock that the SDK sends to replicas](caller-clock-is-slewed.md)
 - [A caller that froze with the replica got stale checks](caller-freezes-with-replica.md)
+- [After a partial partition, the voters that could win an election campaigned last](campaign-waits-for-failed-predecessors.md)
 - [A canceled watch crashed its replica, and then the others](canceled-watch-crashes-replica.md)
 - [Cases that a client or a node cannot recognize](cases-with-equal-inputs.md)
 - [A catch-up over a slow link collapsed into retransmissions](catch-up-on-slow-link.md)
+- [A returning voter fetched its image from a voter whose disk hung](catch-up-waits-for-hung-source.md)
+- [An entry that passed to another person left its linked certificate working](changed-external-id-orphans-links.md)
 - [A change of the Kubernetes issuer locked out every pod](changed-kubernetes-issuer-locks-out-pods.md)
 - [A changed `ttl` made `apply` restore a revoked item that has `not_before`](changed-ttl-restores-revoked-item.md)
 - [On a slow link, revocations of other subjects ended a valid session or prolonged an expired one](changes-discard-each-explain.md)
 - [The Helm chart gave every machine the private keys of all nodes](chart-gives-every-machine-all-keys.md)
 - [`grantd check` exited seconds after its decision](check-exits-long-after-its-decision.md)
 - [An independent review of the check plane and the group search](check-plane-review.md)
+- [Check replicas returned to a relay that kept stalling](check-replicas-return-to-slow-relay.md)
 - [The history checker accepted an action that returned to a delegation](checker-accepts-returned-action.md)
+- [The history checker expected a grant to everyone to allow a suspended subject](checker-gives-everyone-to-suspended.md)
 - [Damage to the check index survived a restart](checkpoint-keeps-damage.md)
 - [An index checkpoint repeated a panic at every start](checkpoint-repeats-panic.md)
 - [A claim in another letter case replaced `exp`](claim-in-other-case-replaces-expiry.md)
 - [A running client could not write after the floor was lowered](client-cannot-write-after-lowered-floor.md)
 - [The SDK's clock stopped while its machine was suspended](client-clock-stops-in-suspension.md)
+- [The SDK accepted a replaced machine's key for minutes](client-learns-retirement-late.md)
+- [In a clock outage, a leader with a broken link never handed over](clock-outage-keeps-unlinked-leader.md)
 - [Checks stop after a freeze of all machines, or without time servers](clock-refusal-names-no-action.md)
 - [A cold start trusted a reduction that an earlier cold start had ended](cold-start-counts-ended-reduction.md)
+- [A command without the deployment directory accepted a replaced machine's key](command-forgets-retirements.md)
 - [Commands gave up within seconds while the first name server was silent](commands-give-up-on-slow-dns.md)
 - [Commands reported files as written before their renames were durable](commands-report-unsynced-renames.md)
 - [Two concurrent applies allowed what neither file allows](concurrent-applies-combine-two-files.md)
@@ -135,6 +149,7 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [The console showed refused access as working, and the reverse](console-shows-refused-access-as-working.md)
 - [Pages showed durations and access that did not count](console-shows-void-access.md)
 - [Signing in again discarded a typed request](console-sign-in-discards-request.md)
+- [A sign-out at a cut-off node left its token valid](console-sign-out-does-not-fail-over.md)
 - [The forms of a suspension omitted linked subjects](console-suspension-omits-linked-subjects.md)
 - [The cluster page understated the tolerance in a partition](console-tolerance-without-statuses.md)
 - [The SDK dropped a check's context at an agent of version 0.4.0](context-dropped-at-earlier-agent.md)
@@ -155,8 +170,10 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [The step of a dead witness stopped revokes](dead-witness-step.md)
 - [The decision log was not synced, and lacked failed checks](decision-log-lacks-lines.md)
 - [`saved_mark_beyond_restore` took full effect only at the second start](declaration-ignored-at-first-start.md)
+- [Below a reserve, a call could fail with a definite error after its revocations had run](definite-error-after-revocations.md)
 - [Any caller read every condition, and another tenant's action set by name](definitions-are-visible-to-all.md)
 - [Open: a delayed batch of `apply` follows the takeover of its lock](delayed-batch-follows-lock-takeover.md)
+- [A delayed batch of `apply` took effect after another run had taken the lock](delayed-batch-follows-takeover.md)
 - [A delayed `node add` undid a replacement](delayed-node-add-undoes-replacement.md)
 - [A delayed renewal gave `EXPIRED` and then `ALLOWED`](delayed-renewal-follows-expiry.md)
 - [A network stall made a valid grant uncertain early](delayed-round-makes-check-uncertain.md)
@@ -175,6 +192,7 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [`GODEBUG=asyncpreemptoff=1` stalled a replica](disabled-preemption-stalls-collection.md)
 - [A heartbeat brought a discarded baseline back](discarded-baseline-is-replaced.md)
 - [A disk that hung just before a long partition healed stopped four voters](disk-hangs-as-partition-heals.md)
+- [Healthy check replicas at distant sites refused checks as lagging](distant-check-replicas-count-as-lagging.md)
 - [A distant voter never completed its rejoin under load](distant-voter-never-rejoins.md)
 - [Damage under a running replica changed the result of a write](divergent-outcomes.md)
 - [`doctor` named a stopped check replica as the cause of an outage](doctor-blames-check-replica.md)
@@ -205,6 +223,7 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [In a batch, an empty list of scopes gave a role over all tenants](empty-scopes-in-batch.md)
 - [Over gRPC, an empty list of scopes gave a role on all resources](empty-scopes-over-grpc.md)
 - [Empty scopes in a JSON batch refused a retry and the batch's other writes](empty-scopes-refuse-retry.md)
+- [Terraform could not create a group again while an entitlement named it](entitlement-blocks-terraform-group.md)
 - [An entitlement, a request and an approval outlived a withdrawn credential](entitlement-outlives-removed-authority.md)
 - [Envoy hid invalid UTF-8 in a path from the check](envoy-hides-invalid-path-bytes.md)
 - [In report-only mode, the Envoy adapter refused a path with `!`](envoy-report-only-refuses-path.md)
@@ -220,7 +239,6 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [An expired operation ID in a batch made replicas diverge](expired-operation-id-in-batch.md)
 - [With an expired sign-in and a silent provider, every command hung for minutes](expired-sign-in-ignores-timeout.md)
 - [A check that waited for a final expiry delayed valid ones](expiry-wait-delays-valid-checks.md)
-- [Open: the decision of `Explain` has the ID of a hidden grant](explain-decision-names-hidden-grant.md)
 - [`Explain` ignored `CONSISTENCY_QUORUM`](explain-ignores-quorum.md)
 - [`Explain` showed a former member its group's later grants](explain-shows-later-grants-to-former-member.md)
 - [An explanation answered `EXPIRED` beside an uncertain candidate](explanation-contradicts-its-decision.md)
@@ -240,7 +258,8 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [With failed witnesses, the reported fault tolerance was wrong](failed-witnesses-distort-tolerance.md)
 - [A failover delayed the end of revoked sessions beyond a second](failover-delays-session-end.md)
 - [`continuous` on a machine that freezes (partly fixed)](false-continuous-declaration.md)
-- [Open: My access shows a countdown for a grant whose expression is always false](false-expression-has-a-countdown.md)
+- [My access counted down a grant whose expression is always false](false-expression-has-a-countdown.md)
+- [Two falsetickers let an interval exceed `max_clock_uncertainty`](falsetickers-raise-width-limit.md)
 - [A very fast timebase stops service while a site is down](fast-counter-during-site-outage.md)
 - [One fast voter ended credentials early on all five](fast-voter-expires-credentials.md)
 - [Two fast voters made a third report a freeze for good](fast-voters-feign-freeze.md)
@@ -251,7 +270,7 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [A search by resource or scope omitted the ends of a suspension](filtered-search-omits-suspension.md)
 - [`apply` refused an ended item while the time floor lagged](first-apply-refuses-ended-item.md)
 - [A lookup without a page token was refused because of its page token](first-lookup-page-refuses-page-token.md)
-- [Open: the first run after a prune without a marker omits the member](first-run-after-unmarked-prune.md)
+- [Open: the first run after a prune by version 0.5.0 omits the member](first-run-after-unmarked-prune.md)
 - [Fixed time limits assumed fast DNS and a near operator](fixed-limits-assume-a-fast-network.md)
 - [`backup follow` copied a restore entry that founded no cluster](follow-copies-abandoned-restore.md)
 - [The follower continued after one of its files was deleted](follower-continues-after-lost-file.md)
@@ -283,10 +302,12 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [The reuse of a group's name changed the count of a removal](group-reuse-changes-removal-count.md)
 - [The reuse of a group's name hid what its deletion had ended](group-reuse-hides-cascade.md)
 - [A scan of the groups in apply made replicas diverge](group-scan-in-apply.md)
+- [The Go stream interceptor ended a stream between two memberships that a deny rule excepts](grpc-stream-ends-between-exemptions.md)
 - [gRPC streams held memory after their handlers, or stayed charged after their end](grpc-streams-outlive-handlers.md)
 - [A client that closed its sending side lost its last responses](half-close-truncates-output.md)
 - [A hand-over restarted the timeout of a waiting gRPC call](hand-over-restarts-timeout.md)
-- [Open: the leader keeps handing over to a site that cannot replicate](handovers-to-a-site-that-cannot-replicate.md)
+- [A handover for placement postponed a reduction](handover-postpones-reduction.md)
+- [The leader kept handing over to a site that could not replicate](handovers-to-a-site-that-cannot-replicate.md)
 - [The Go middleware delivered a header that was written after a revoke](header-outlives-revoke.md)
 - [Healthy, connected voters wait for another voter or an operator](healthy-voters-wait.md)
 - [With the Helm chart, `apply-log` kept the voters with lost volumes from starting](helm-apply-log-blocks-lost-volumes.md)
@@ -329,19 +350,22 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [The Java SDK sent a `Date` in a context as local text](java-context-times.md)
 - [The Java iterators dropped the null values of a context](java-iterator-drops-nulls.md)
 - [The Java client resolved its host name only once](java-resolves-host-once.md)
+- [A WebSocket behind the Java filter outlived its access](java-websocket-outlives-revoke.md)
 - [Jitter made the cluster follow witnesses that gain time](jitter-feigns-short-freezes.md)
-- [Open: three voters that freeze together end the cover of a step back](joint-freeze-ends-covered-step-back.md)
+- [Three voters that froze together ended the cover of a step back](joint-freeze-ends-covered-step-back.md)
 - [A JSON watch with a chunked body, or one over 1 KiB, panicked](json-watch-panics-on-large-body.md)
 - [Access that an update kept outlasted the group that kept it](kept-access-outlasts-group.md)
 - [Replicas kept fetching the signing keys on a silent connection](key-refresh-on-silent-connection.md)
-- [Open: after a killed `apply`, the next run can undo a revoke by hand](killed-apply-hides-a-revoke.md)
+- [After a killed `apply`, the next run undid a revoke by hand](killed-apply-hides-a-revoke.md)
 - [Kubernetes listed and deleted what a deny rule covered](kubernetes-collection-evades-deny-rule.md)
 - [Kubernetes components served a revoked grant from their own caches](kubernetes-components-cache-allows.md)
+- [In Kubernetes, the other way of creating an object evaded a deny rule](kubernetes-creation-evades-deny-rule.md)
 - [Kubernetes refused a permitted list or watch of one name](kubernetes-name-selector.md)
 - [A port in the name of a Kubernetes service or pod evaded a deny rule](kubernetes-port-evades-deny-rule.md)
-- [Open: baselines that have lost short freezes hide part of a new step back](lagging-baselines-hide-step-back.md)
+- [Baselines that had lost short freezes hid part of a new step back](lagging-baselines-hide-step-back.md)
 - [Open: a node that has not caught up serves its metrics to a revoked credential](lagging-node-serves-metrics.md)
 - [An `apply` of over 100 definitions could allow what neither file allows](large-apply-has-no-safe-order.md)
+- [A large `apply` interrupted the access of members who moved](large-apply-interrupts-moved-members.md)
 - [A token's groups escaped the bounds on writes](large-caller-escapes-write-bounds.md)
 - [The status showed a confirmer as unreachable after one late reply](late-confirmer-shown-unreachable.md)
 - [Under Express 4, a late refusal ended the application's process](late-refusal-ends-express.md)
@@ -396,6 +420,7 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [The manual contradicted itself in fifteen places](manual-contradicts-itself.md)
 - [A large request got OVERLOADED on an idle replica](memory-waiter-misses-wakeup.md)
 - [The middleware admitted encoded slashes](middleware-admits-encoded-slash.md)
+- [The middleware ended valid requests between two memberships that a deny rule excepts](middleware-ends-at-membership-boundary.md)
 - [One revoke made the middleware refuse everybody on that connection](middleware-poisons-connection.md)
 - [Over HTTP/1.0, a response that was cut off looked complete](middleware-truncation-looks-complete.md)
 - [One additional space in a list disabled a deny rule](misindented-action-disables-deny-rule.md)
@@ -461,6 +486,8 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [An entitlement with a padded name could not be narrowed](padded-entitlement-cannot-be-narrowed.md)
 - [A padded stream message held an event loop](padded-stream-message-holds-loop.md)
 - [A past lookup listed a grant to everyone for a suspended subject](past-lookup-ignores-suspension.md)
+- [Past lookups were refused after a replacement or a restore](past-lookup-refused-after-replacement.md)
+- [Open: under Granian, a download outlives the revoke](pathsend-outlives-revoke.md)
 - [Overlapping handshakes kept starved replicas apart after a partition](peer-handshakes-overlap.md)
 - [A pending promotion made `node replace` refuse](pending-promotion-refuses-replacement.md)
 - [A pending request regained a removed action](pending-request-regains-action.md)
@@ -468,6 +495,7 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [The migration of people to format 6 stalled every write](person-repair-stalls-revokes.md)
 - [A leader pinned a triple although another voter had four links](pin-of-unlinked-voters.md)
 - [Three healthy voters wait after two members of a pinned triple fail (open)](pin-outlasts-its-members.md)
+- [A pin waited for a voter that could not lead without one](pin-waits-for-voter-that-cannot-lead.md)
 - [During a restore with the Helm chart, a pod that restarted never started again](pod-restart-repeats-restore.md)
 - [A failover ended a session between two memberships that a deny rule excepts](poll-ends-session-between-exemptions.md)
 - [A session with a late stream kept an outdated expiry](polled-session-keeps-outdated-expiry.md)
@@ -483,6 +511,7 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [A replica that refused the proxy's certificate gave every user 401](proxy-refusal-reaches-users.md)
 - [A member that `apply` had pruned could not be declared again](pruned-member-counts-as-revoked.md)
 - [Unrelated grants to everyone made past lookups of resources fail](public-grants-block-past-lookups.md)
+- [A daily `apply` restored what an admin had revoked](purge-makes-apply-forget-a-revoke.md)
 - [The push revoked the grants of a recreated user](push-revokes-recreated-user.md)
 - [A batch behind its caller's bulk load got OUTCOME_UNKNOWN](queued-batch-times-out.md)
 - [Sessions outlasted their last grant while their `Explain` calls were queued](queued-explain-outlasts-expiry.md)
@@ -509,7 +538,7 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [A reinstatement exceeded the positions of its log entry, and every replica panicked](reinstatement-overflows-entry.md)
 - [A rejected checkpoint stayed in memory during the rebuild](rejected-checkpoint-memory.md)
 - [A rebooted voter never rejoined without a link to the leader](rejoin-without-leader-link.md)
-- [Open: during a clock outage, a removal counts by the caller's time](removal-counts-by-callers-time.md)
+- [During a clock outage, a removal counted by the caller's time](removal-counts-by-callers-time.md)
 - [Two removals reported access that had already ended](removal-counts-ended-access.md)
 - [A removal counted the memberships of a deleted group](removal-counts-membership-of-deleted-group.md)
 - [Two removals in one log entry both counted one grant](removals-in-one-entry-count-twice.md)
@@ -608,12 +637,13 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [A reused name refuses backdated tokens for five minutes](reuse-refuses-backdated-token.md)
 - [A new action set revived the grants of a pruned one](reused-action-set-revives-grants.md)
 - [A reused name read the former user's ended grants](reused-name-reads-former-grants.md)
-- [Open: behind a load balancer, a busy client's revokes stay at a replica that is cut off](revocation-connection-stays-at-failed-replica.md)
+- [Behind a load balancer, a busy client's revokes stayed at a replica that was cut off](revocation-connection-stays-at-failed-replica.md)
 - [Revoking a certificate also refused another authority's](revocation-ignores-issuer.md)
 - [A revocation ran twice after a data loss](revocation-runs-twice-after-data-loss.md)
 - [A revocation during a clock outage was purged early](revocation-without-clock-is-purged-early.md)
 - [A revoke waited 9 s behind its own caller's checks](revoke-behind-own-checks.md)
 - [After a revoke, a long `--kill-delay` outlasted the expiry](revoke-extends-kill-delay.md)
+- [A revoke waited for a free stream of its connection](revoke-waits-for-a-free-stream.md)
 - [A revoked certificate spent its subject's memory, and wrote to the log](revoked-certificate-spends-resources.md)
 - [Revoked delegations kept another subject's wildcard shapes](revoked-delegations-keep-shapes.md)
 - [After a data loss, a revoked grant returned under another ID](revoked-grant-returns-under-another-id.md)
@@ -621,6 +651,8 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [A rotated peer key voided `saved_mark_beyond_restore`](rotated-key-voids-saved-mark.md)
 - [A rotation of all keys left a gap in the log of `backup follow`](rotation-leaves-gap-in-followers-log.md)
 - [During a rotation of keys, the newest backup counted as possibly forged](rotation-makes-backups-untrusted.md)
+- [The runbook's blocks continued after a refused command](runbook-continues-after-refusal.md)
+- [The runbook gave the lost cluster's trust record to the restored one](runbook-relabels-trust-record.md)
 - [The runbook's restore failed on the way back to version 0.5.0](runbook-restore-fails-with-earlier-version.md)
 - [A scheduled `apply` gave a leaver's rights to a new hire](scheduled-apply-gives-leavers-role-to-new-hire.md)
 - [Large SCIM requests exhausted a replica's memory](scim-bodies-exhaust-memory.md)
@@ -685,7 +717,7 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [The replay of a shorter export undid a repeated rename](shorter-replay-undoes-rename.md)
 - [A graceful stop closed JSON connections without notice](shutdown-close-unannounced.md)
 - [A graceful stop reset a valid gRPC call](shutdown-exposes-replayed-reset.md)
-- [Open: a sign-out's cutoff leaves an earlier token with a later expiry valid](sign-out-cutoff-misses-longer-token.md)
+- [A sign-out's cutoff left an earlier token with a later expiry valid](sign-out-cutoff-misses-longer-token.md)
 - [A sign-out left tokens valid](sign-out-misses-tokens.md)
 - [A withdrawn signing key had no end, and a restart lost the valid ones](signing-key-age.md)
 - [A signing key that was replaced under the same ID refused all new tokens](signing-key-replaced-under-same-id.md)
@@ -699,7 +731,7 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [Slow evaluations ended all valid sessions of a client](slow-evaluation-ends-all-sessions.md)
 - [A slow first `Explain` denied a session 2 s before its expiry](slow-first-explain-advances-expiry.md)
 - [A killed replica took over 40 s to become ready](slow-restart-under-load.md)
-- [A slow voter beside a lost one prolongs the stall of writes (open)](slow-voter-prolongs-stall.md)
+- [A slow voter beside a lost one prolongs the stall of writes (partly fixed)](slow-voter-prolongs-stall.md)
 - [A small step of all witnesses allowed expired grants](small-common-step.md)
 - [A small right of a new hire made `apply` and Terraform give it the leaver's right](small-right-is-widened-to-leavers.md)
 - [Voters that split evenly gave different answers, and an outvoted one discarded its store](split-outcomes-undetected.md)
@@ -732,12 +764,14 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [A person read the reason for their own offboarding](subject-reads-offboarding-reason.md)
 - [A subject's revocation stayed stored after its grants were purged](subject-revocation-outlives-purge.md)
 - [A subordinate authority escaped its scope by sending its own certificate](subordinate-authority-scope.md)
+- [A person stayed admitted after it had gained a suspended name](suspended-name-joins-admitted-person.md)
 - [Open: a suspension from before the upgrade stays exact](suspension-from-format3-is-exact.md)
 - [A suspension missed a token's subject that had never requested access](suspension-misses-writing-token-subject.md)
 - [A suspension did not cross between a person and the subject of its token](suspension-of-token-name-misses-person.md)
 - [The retry of a SCIM user's suspension returned another report](suspension-retry-changes-report.md)
 - [With a site down, a change to `may-freeze` stops the cluster](sync-leases-start-with-three-voters.md)
 - [`node sync` could leave a `config.json` that the replica cannot read](sync-makes-config-unreadable.md)
+- [A tainted deny rule failed every Terraform plan](tainted-deny-rule-fails-every-plan.md)
 - [`--take-ownership` left the memberships and grants with the former owner](take-ownership-leaves-memberships.md)
 - [A takeover ended thousands of one client's sessions](takeover-ends-many-sessions.md)
 - [Deleting an approver's former team voided the approval](team-deletion-voids-approval.md)
@@ -752,7 +786,7 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [After a restore, Terraform did not end a membership that it had shortened](terraform-loses-restored-membership.md)
 - [Terraform created two deny rules with one name](terraform-overwrites-deny-rule-of-same-name.md)
 - [A Terraform plan did not warn that removing a requester ends running access](terraform-plan-omits-end-of-running-access.md)
-- [Open: Terraform gives a leaver's rights to the next user of its name when it replaces a tainted object](terraform-recreation-accepts-a-reuse.md)
+- [Terraform gave a leaver's rights to the next user of its name when it created an object again](terraform-recreation-accepts-a-reuse.md)
 - [Terraform refused a grant beside one with a shorter `ttl`](terraform-refuses-a-longer-grant.md)
 - [Terraform reported an entitlement's update as done, and wrote nothing](terraform-skips-entitlement-update.md)
 - [After an unknown outcome, Terraform's `destroy` left memberships and roles](terraform-unknown-outcome-leaves-a-role.md)
@@ -785,12 +819,13 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [A gRPC stream that lost its access ended with OK](truncated-grpc-stream-looks-complete.md)
 - [Open: a response that the Python or Java middleware ends can look complete](truncated-response-looks-complete.md)
 - [The trust record forgot old retirements](trust-record-forgets-retirements.md)
-- [Open: a client with two load balancer addresses stays at a site that is cut off](two-balancer-addresses-stay-at-lost-site.md)
+- [A client with two load balancer addresses stayed at a site that was cut off](two-balancer-addresses-stay-at-lost-site.md)
 - [Two reboots made all five voters follow a step](two-reboots-lose-baseline.md)
 - [After two restores, a new group got the grants of a renamed one](two-restores-give-new-group-old-grants.md)
 - [After two restores, a deleted user was active again, and a new hire inherited its role](two-restores-revive-deleted-user.md)
 - [After two restores, a member that SCIM had removed was allowed again](two-restores-revive-membership.md)
 - [Two stepped witnesses stop revokes while a voter is missing](two-steps-stop-revokes.md)
+- [A voter that had not applied its own swap blocked a cold start](unapplied-swap-blocks-cold-start.md)
 - [The unary interceptor delivered a response after the revoke](unary-response-after-revoke.md)
 - [`apply` refused an unchanged file whose entitlement omitted its approvals](unchanged-file-is-refused-for-omitted-approvals.md)
 - [Three statements of an operator were never checked](unchecked-operator-statements.md)
@@ -818,7 +853,9 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [The upgrade ended the grants of only about 32,000 letter cases](upgrade-runs-out-of-positions.md)
 - [The upgrade did not extend a suspension if SCIM had ever activated the user](upgrade-skips-suspension-after-activation.md)
 - [The upgrade did not extend the suspension of a user that version 0.2.0 had deleted](upgrade-skips-user-deleted-in-format-2.md)
+- [An upgrade step broke reinstatements until the last node was upgraded](upgrade-step-breaks-reinstatements.md)
 - [The upgrade suspended the link of a user whom an admin had reinstated](upgrade-suspends-link-of-reinstated-user.md)
+- [The upgrade suspended the certificate of a renamed, active user](upgrade-takes-rename-for-offboarding.md)
 - [An upgraded agent failed every check with a context on replicas of version 0.4.0](upgraded-agent-sends-context-to-old-replica.md)
 - [An upgraded node refused the retry of an executed write](upgraded-node-refuses-retry.md)
 - [A second account of a user from before format 5 was another person](upgraded-user-misses-second-account.md)
