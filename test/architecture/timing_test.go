@@ -57,8 +57,8 @@ var timingRules = []struct{ inequality, reason string }{
 	},
 	{"toDuration(sequencer.tickEntryInterval) <= lease.maxProgressStep", "the lag behind an idle leader is counted in real time"},
 	{"lease.sampleInterval + 2*exchange.maxTimedDelay < lease.maxLag", "distance alone is no lag"},
-	{"toDuration(relay.relayTimeout) + 2*exchange.maxTimedDelay < lease.maxLag", "a dead relay costs its check replicas no lease"},
-	{"protocol.roundInterval < relay.relayTimeout", "a live relay always has a recent reply"},
+	{"toDuration(peers.RelayTimeout) + 2*exchange.maxTimedDelay < lease.maxLag", "a dead relay costs its check replicas no lease"},
+	{"protocol.roundInterval < peers.RelayTimeout", "a live relay always has a recent reply"},
 	{"lease.MaxHonoredDuration < lease.initialBackoff", "a back-off outlasts the lease that caused it"},
 	{
 		"2*lease.mayFreezeHeldDuration < lease.retainedRoundCount*exchange.minRequestInterval",
