@@ -9,6 +9,12 @@ const (
 
 var earlyCommitMutants = []mutant{
 	{
+		name:            "probe of a voter with a full window is omitted",
+		edits:           []edit{{earlyCommitFile, " && message.GetIndex() >= commitIndex", ""}},
+		scenario:        "TestVoterThatLostAFullWindowOfAppendsCatchesUpDuringWrites/crash",
+		expectedFailure: `is not ready`,
+	},
+	{
 		name:            "conditional commit for the leader's whole log",
 		edits:           []edit{{earlyCommitFile, "log.getQuorumIndex(raftIDs)", "uint64(math.MaxUint64)"}},
 		scenario:        "TestFollowerAppliesNoEntryThatLacksAMajority",

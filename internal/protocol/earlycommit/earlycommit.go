@@ -111,11 +111,12 @@ func (log Log) getQuorumIndex(raftIDs []uint64) uint64 {
 }
 
 // OmitMessage reports whether message only announces a commit index that its recipient derives itself.
-// A repetition is sent, because Raft uses it to detect a lost append.
+// A repetition is sent, because Raft uses it to detect a lost append. So is an append before the commit index,
+// which is all that Raft sends to a voter whose window is full, and whose commit index is new each time while writes continue.
 func (l *Leader) OmitMessage(message *raftpb.Message) bool {
 	raftID, commitIndex := message.GetTo(), message.GetCommit()
-	isEmptyAppend := message.GetType() == raftpb.MsgApp && len(message.Entries) == 0
-	if !isEmptyAppend || commitIndex > l.sentIndexes[raftID] || commitIndex <= l.omittedIndexes[raftID] {
+	isAnnouncement := message.GetType() == raftpb.MsgApp && len(message.Entries) == 0 && message.GetIndex() >= commitIndex
+	if !isAnnouncement || commitIndex > l.sentIndexes[raftID] || commitIndex <= l.omittedIndexes[raftID] {
 		return false
 	}
 	l.omittedIndexes[raftID] = commitIndex

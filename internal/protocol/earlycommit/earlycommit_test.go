@@ -43,7 +43,7 @@ func TestConditionalCommitWaitsForAMembershipChange(t *testing.T) {
 
 func TestOnlyTheFirstEmptyAppendIsOmitted(t *testing.T) {
 	leader, log := newLeader(10)
-	message := &raftpb.Message{Type: raftpb.MsgApp.Enum(), To: new(uint64(3)), Commit: new(uint64(20))}
+	message := &raftpb.Message{Type: raftpb.MsgApp.Enum(), To: new(uint64(3)), Index: new(uint64(20)), Commit: new(uint64(20))}
 	testutil.RequireEqual(t, "omitted without a conditional commit", leader.OmitMessage(message), false)
 	leader.AdvanceCommit(log, 3)
 	testutil.RequireEqual(t, "omitted", leader.OmitMessage(message), true)

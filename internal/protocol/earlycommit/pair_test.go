@@ -31,7 +31,7 @@ func TestPairCommitNeedsAQuorumOfEachHalf(t *testing.T) {
 		testutil.RequireEqual(t, name+": conditional commit", leader.AdvanceCommit(log, 3), 0)
 		testutil.RequireEqual(t, name, leader.AdvancePairCommit(log, 3, test.partnerRaftID), test.expectedIndex)
 		testutil.RequireEqual(t, name+": repetition", leader.AdvancePairCommit(log, 3, test.partnerRaftID), 0)
-		announcement := &raftpb.Message{Type: raftpb.MsgApp.Enum(), To: new(uint64(3)), Commit: new(uint64(20))}
+		announcement := &raftpb.Message{Type: raftpb.MsgApp.Enum(), To: new(uint64(3)), Index: new(uint64(20)), Commit: new(uint64(20))}
 		testutil.RequireEqual(t, name+": omitted", leader.OmitMessage(announcement), false)
 	}
 }
