@@ -170,3 +170,4 @@ The [glossary](../docs/glossary.md) defines the terms. An entry's figures, names
 |  | [confirmation-and-writes-short-runs](measurements/confirmation-and-writes-short-runs.md) | How far are `polaris-vm` and the write rate from their targets in short runs? |
 |  | [polaris-before-six-voters](measurements/polaris-before-six-voters.md) | Did the first changes after 0.4.0 slow `polaris`? |
 |  | [public-models](measurements/public-models.md) | How many of the peers' public models can be expressed? |
+|  | [review-of-changed-tests-in-0.6.0](measurements/review-of-changed-tests-in-0.6.0.md) | Are the tests that version 0.6.0 changed as strict as before? |

@@ -1,0 +1,40 @@
+# A review of the tests that version 0.6.0 changed
+
+A model that wrote none of these changes compared them with version 0.5.0 (8198122d), or with a test's earlier form if the test is newer.
+It read the changes below, and every change to an existing test, checker or mutant from b27bc1c5 to 9ffa66f8. It did not read the other changes since 0.5.0, and did not run the mutants.
+"Restored" means that a wrong product passed the changed test, and fails the added one.
+
+## Weaker
+
+| Change | Wrong product that passed | Outcome |
+|---|---|---|
+| The simulator allows an interval to be [up to 5 s wider](../bugs/interval-exceeds-uncertainty-limit.md) after freezes. | One that keeps a needlessly low bound until it hears a voter that never froze | Stands. The product meets the old limit only by refusing with three healthy voters. True time must still be in the interval. |
+| "killed exec and supervisor" passes `--trace`. | One whose default leaves descendants running, as the present one does | Stands, with an expected-failure test. [Tracing shortens writes](../decisions/exec-tracing.md). |
+| An earlier agent must answer `NO_GRANT` under a deny rule, not `DENIED_BY_RULE`. | One that hides the reason from an agent of 0.5.0, as the present one does | Stands. That reason crashes an agent of 0.4.0, and without a context the replica treats both alike. |
+| `checkDenyRules` sets `count = 0` before `destroy`. | The present provider, whose `destroy` fails if the rule is at another address | An open bug: `TestKnownIssueDestroyFailsForADenyRuleAtAnotherAddress`. The plan's check [protects rules that move](../bugs/terraform-count-lifts-deny-rule.md). |
+| `TestAgentForwardsASessionStream` repeats after any retryable error. | An agent that fails its first stream with `UNREACHABLE` | Stands. Repeating only after a replica's refusal for its clock, quorum or lag detects that agent. |
+| `TestRecordStaysBoundedUnderShortLivedKeys` reports expiries. | One whose record grows with unexpired authorities, as the present one does | Stands. A dropped authority would be trusted again. |
+| A new user with a present suspended user's nickname must be suspended. | One that suspends a stranger with that nickname, as the present one does | Stands. A rename looks the same. |
+| The bound of `GetRequest` rose from 500 to 16,884 steps. | One that reads the request nine times | Restored for a request without action sets. With sets, the answer needs them decoded. |
+| `TestFreezeAcrossABackwardStepIsRepaired` has a warm-up. | One that repairs nothing just after its start | Restored: `TestFreezeAcrossABackwardStepIsRepairedJustAfterTheStart`. |
+| `TestLoopReleasesPendingChecks` no longer expects a refused call. | One without a limit on a connection's calls | Restored at the new limit: `TestCallBeyondTheLimitOfAConnectionIsRefused`. |
+| The test of a delayed batch no longer calls `VerifyHeld`. | One that reports no takeover in format 5 | Restored: `TestRunWithoutAFenceReportsTheTakeoverOfItsLock`. |
+| Two freeze scenarios sent only the lease replies of 0.5.0. | None was built | They now run with both kinds of reply. |
+
+The guarantees are weaker in one place: the undoing of a step back counts only once every voter has answered. That costs service, and prevents a wrong allow.
+
+## As strict or stricter
+
+| Change | Verdict |
+|---|---|
+| The history checker excludes a suspended subject from `*`. | As strict: it requires the denial, and the allow after a reinstatement. |
+| The checker's causes of `VALIDITY_UNCERTAIN`, and its paths of requests | Stricter |
+| The simulator's probes, staged nodes and request to accept a data loss | As strict. Probes are instant and centered on true time, so the simulator tests no late probe. |
+| `TestStepOfOneWitnessHidesNoLaterStepOfAll` also loses replies. The election beside an isolated leader has 1.8 s instead of 2.5 s. | Stricter |
+| The scenario of three freezes includes the leader. | Stricter: the floor no longer masks the fault. |
+| Mutants with a new pattern or scenario, including that of a delegator's removal | As strict: each has the same fault, and its former scenario remains. |
+| "every estimate replaces the baseline" has a second edit. | As strict: a second rule now enforces the same limit. |
+| The tests of `exec` have a grace period of 60 s, and also run with `--trace`. | As strict: the same causes and exit codes are required. |
+| The console's "(for you)" replaces a badge. | As strict: both the note and the absence of the badge are required. |
+| The removed expected failures | Each has an ordinary test with its assertion. That of a restore uses a real backup, and that of a polled session a fake `Explain`, whose answer another test requires of the real one. |
+| Token revocations, past lookups, `accepted_reuses` and the scheduled deny rule | As strict or stricter. The removed assertions described the bugs. |
