@@ -12,7 +12,7 @@ It read the changes below, and every change to an existing test, checker or muta
 | "killed exec and supervisor" passes `--trace`. | One whose default leaves descendants running, as the present one does | Stands, with an expected-failure test. [Tracing shortens writes](../decisions/exec-tracing.md). |
 | An earlier agent must answer `NO_GRANT` under a deny rule, not `DENIED_BY_RULE`. | One that hides the reason from an agent of 0.5.0, as the present one does | Stands. That reason crashes an agent of 0.4.0, and without a context the replica treats both alike. |
 | `checkDenyRules` sets `count = 0` before `destroy`. | The present provider, whose `destroy` fails if the rule is at another address | An open bug: `TestKnownIssueDestroyFailsForADenyRuleAtAnotherAddress`. The plan's check [protects rules that move](../bugs/terraform-count-lifts-deny-rule.md). |
-| `TestAgentForwardsASessionStream` repeats after any retryable error. | An agent that fails its first stream with `UNREACHABLE` | Stands. Repeating only after a replica's refusal for its clock, quorum or lag detects that agent. |
+| `TestAgentForwardsASessionStream` repeats after any retryable error. | An agent that fails its first stream with `UNREACHABLE` | Restored. It repeats only after a replica's refusal for its clock, quorum or lag, and so detects that agent. |
 | `TestRecordStaysBoundedUnderShortLivedKeys` reports expiries. | One whose record grows with unexpired authorities, as the present one does | Stands. A dropped authority would be trusted again. |
 | A new user with a present suspended user's nickname must be suspended. | One that suspends a stranger with that nickname, as the present one does | Stands. A rename looks the same. |
 | The bound of `GetRequest` rose from 500 to 16,884 steps. | One that reads the request nine times | Restored for a request without action sets. With sets, the answer needs them decoded. |

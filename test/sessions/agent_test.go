@@ -3,6 +3,8 @@ package sessions
 import (
 	"errors"
 	"io"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -19,11 +21,18 @@ func TestAgentForwardsASessionStream(t *testing.T) {
 	sessions := pb.NewSessionServiceClient(harness.StartAgent(t, cluster, "sessions", "a").GRPC)
 	harness.WaitUntil(t, func() error {
 		err := newFixture(t, cluster).followForwardedStream(sessions)
-		if err != nil && !client.AsError(err).IsRetryable() {
+		if err != nil && !isUndecided(err) {
 			t.Fatal(err)
 		}
 		return err
 	})
+}
+
+// isUndecided reports whether err is a replica's refusal for lack of clock evidence, a quorum or progress. No agent causes those.
+func isUndecided(err error) bool {
+	reason := client.AsError(err).Reason
+	return strings.HasPrefix(reason, "CLOCK_") ||
+		slices.Contains([]string{client.ReasonNoQuorum, client.ReasonLagging, client.ReasonRecovering, client.ReasonDecisionPending}, reason)
 }
 
 // followForwardedStream returns the first unexpected error of a stream, and fails the test at a wrong response.
