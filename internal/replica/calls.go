@@ -102,7 +102,8 @@ func (r *Replica) Write(ctx context.Context, caller *wire.Caller, writes []*pb.W
 	}
 	// The revocations have run, so an earlier write that ran now would be out of order. It keeps its refusal.
 	retried := slices.DeleteFunc(refused, func(write *pb.Write) bool { return !retries[write] })
-	return replaceRefusals(writes, results, retried, func() ([]*pb.WriteResult, error) { return r.submitWrites(ctx, caller, retried, retries) })
+	submitRetries := func() ([]*pb.WriteResult, error) { return r.submitWrites(ctx, caller, retried, retries) }
+	return replaceRefusals(writes, results, retried, submitRetries)
 }
 
 // replaceRefusals gives retried, a subsequence of writes, the results of submitRetries.

@@ -46,7 +46,8 @@ func TestRefusedRunbookBlockLosesNothingAndCanBeRepeated(t *testing.T) {
 func readRunbookBlocks(t *testing.T) (blocksByHeading map[string][]string) {
 	blocksByHeading = map[string][]string{}
 	var heading string
-	for _, match := range runbookElementPattern.FindAllStringSubmatch(testutil.ReadFile(t, filepath.Join(repositoryRoot, "docs/runbook.md")), -1) {
+	text := testutil.ReadFile(t, filepath.Join(repositoryRoot, "docs/runbook.md"))
+	for _, match := range runbookElementPattern.FindAllStringSubmatch(text, -1) {
 		if match[1] != "" {
 			heading = match[1]
 		} else {

@@ -133,6 +133,11 @@ var graphCases = []struct {
 		s.addSuspension("bob")
 		s.addReinstatement("bob")
 	}},
+	{"everyone and another's reinstatement", "REVOKED", func(s *scenario, named *pb.Grant) {
+		s.addEveryoneGrant(named)
+		s.addSuspension("bob")
+		s.addReinstatement("eve")
+	}},
 	{"everyone and an unknown reinstatement", "ALLOWED REVOKED", func(s *scenario, named *pb.Grant) {
 		s.addEveryoneGrant(named)
 		s.addSuspension("bob")

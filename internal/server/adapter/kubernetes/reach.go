@@ -71,7 +71,8 @@ func mapReach(root string, attributes *resourceAttributes) (reach model.Reach) {
 }
 
 // listCreationPatterns returns the resources that the other way of creating an object names. The review of a POST has only
-// the collection, because the name is in the request's body. That of a server-side apply has the name, and a namespace is then its own namespace.
+// the collection, because the name is in the request's body. That of a server-side apply has the name, and the
+// object of a namespace is then within that namespace.
 func listCreationPatterns(root string, attributes *resourceAttributes) []string {
 	collection, name := withName(attributes, ""), model.AnySegment
 	if attributes.Name != "" {
