@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/peer"
@@ -20,6 +21,14 @@ type call struct {
 	isRepeated bool
 	// isPartial, if set, selects the responses that are returned only if no other replica has a better one.
 	isPartial func(response any) bool
+	// wasAbandoned, if set, records that an attempt has ended for a better connection. See mayAbandon.
+	wasAbandoned *atomic.Bool
+}
+
+// mayAbandon reports whether an attempt ends when its connection is replaced. On a slow link, a large call's own bytes make each
+// of its connections look silent, so it moves only once. A single revocation is small.
+func (c call) mayAbandon() bool {
+	return c.wasAbandoned == nil || c.hedging == revocationHedging || !c.wasAbandoned.Load()
 }
 
 // callOutcome is the result of an attempt, or of a whole call.
@@ -35,6 +44,7 @@ type callOutcome[Response any] struct {
 
 // invokeCall runs a unary call.
 func invokeCall[Response any](ctx context.Context, c *Client, request call) callOutcome[Response] {
+	request.wasAbandoned = &atomic.Bool{}
 	return runAttempts(ctx, c, request, func(ctx context.Context, target *replica) callOutcome[Response] {
 		return sendUnaryAttempt[Response](ctx, target, request)
 	})

@@ -215,7 +215,9 @@ func (r *replica) invokeOnRoute(ctx context.Context, sent call, response any, re
 	selected := r.selectConnection(current, isRevocation)
 	callContext, cancel := context.WithCancel(ctx)
 	defer cancel()
-	defer context.AfterFunc(selected.abandoned, cancel)()
+	if sent.mayAbandon() {
+		defer context.AfterFunc(selected.abandoned, cancel)()
+	}
 	err = selected.Invoke(callContext, sent.method, sent.request, response, grpc.Peer(remote))
 	if isUnknownFieldError(AsError(err)) {
 		if omitted := omitContexts(sent.request); omitted != nil && r.acceptsDirectStreams(callContext) {
@@ -224,6 +226,9 @@ func (r *replica) invokeOnRoute(ctx context.Context, sent call, response any, re
 	}
 	switch {
 	case err != nil && callContext.Err() != nil && ctx.Err() == nil:
+		if sent.wasAbandoned != nil {
+			sent.wasAbandoned.Store(true)
+		}
 		return true, err
 	case err != nil:
 		r.reportRouteFailure(r.convertError(err))
