@@ -216,6 +216,13 @@ func TestClientsRefuseTheServerKeyOfAMachineThatWasReplacedWithoutAQuorum(t *tes
 		}
 		return nil
 	})
+	// So does a command whose directory has a trust record from before the replacement.
+	earlierDirectory, earlierTemplate := d.copyDescription(), &config.Config{ClusterID: "earlier"}
+	harness.RequireNoError(t, earlierTemplate.SetTrustRecord(&pb.TrustRecord{}))
+	harness.RequireNoError(t, config.WriteJSON(filepath.Join(earlierDirectory, "template.json"), earlierTemplate))
+	if output := runCommand(oldAddress, "node", "list", "--directory", earlierDirectory); !strings.Contains(output, "is retired") {
+		t.Errorf("the output with an earlier directory is %q, expected a retired key", output)
+	}
 	// The clients without discovery get the retirement on a direct stream and on a gRPC stream.
 	var clients []*client.Client
 	for index := range 3 {

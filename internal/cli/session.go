@@ -25,8 +25,7 @@ type session struct {
 	// isSingleNode is true with --node.
 	isSingleNode bool
 	// certFile is empty for a caller with a token.
-	certFile string
-	// retirements is empty for a command whose deployment directory has a trust record.
+	certFile    string
 	retirements login.RetirementStore
 }
 
@@ -65,12 +64,12 @@ func (f *connectionFlags) openConfiguredSession(output printer, base client.Conf
 	files := deployment.Deployment(cmp.Or(f.directory, implicitDirectory))
 	// A damaged template.json must not prevent a revocation. The commands that need the file report it.
 	var retirements login.RetirementStore
-	if record, err := files.LoadTrustRecord(); err == nil && record != nil {
-		base.Retirements = record.GetRetirements()
-	} else if !f.isPlaintext {
+	if !f.isPlaintext {
 		retirements = login.OpenRetirementStore(cmp.Or(f.caFile, description.CAFile))
-		base.Retirements = retirements.LoadRetirements()
 	}
+	// The directory can be a copy from before a retirement.
+	record, _ := files.LoadTrustRecord()
+	base.Retirements = append(retirements.LoadRetirements(), record.GetRetirements()...)
 	cluster, err := admin.OpenCluster(base, targets, files)
 	if err != nil {
 		return nil, err
