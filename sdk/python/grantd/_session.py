@@ -20,6 +20,8 @@ GRACE_SECONDS = 5.0
 TAKEOVER_SECONDS = 0.75
 # A session ends without a denial only after so many ticks without an allow. The time that a blocked event loop has lost does not suffice.
 MAX_MISSED_TICK_COUNT = 3
+# On a blocked event loop, each iteration is a tick, and a check takes several. Messages wait for that check anyway.
+LATE_TICK_WEIGHT = 0.1
 MAX_BATCH_CHECK_COUNT = 1000
 
 logger = logging.getLogger("grantd")
@@ -42,7 +44,7 @@ class Session:
         self._expires_at = parse_time(decision["expires_at"])
         remaining = self._expires_at - parse_time(decision["interval"]["latest"])
         self.deadline = sent_at + min(GRACE_SECONDS, remaining.total_seconds() + TAKEOVER_SECONDS)
-        self.sent_at, self.missed_tick_count = sent_at, 0
+        self.sent_at, self.missed_tick_count = sent_at, 0.0
         self.refusal: GrantdError | None = None
         self._changed.set()
 
@@ -76,11 +78,13 @@ class SessionPoller:
         """Returns once no session remains."""
         batch: asyncio.Task[None] | None = None
         while self.sessions:
+            slept_at = time.monotonic()
             await asyncio.sleep(TICK_SECONDS)
             now = time.monotonic()
+            is_punctual = now - slept_at < 2 * TICK_SECONDS
             due_sessions = [session for session in self.sessions if now - session.sent_at >= MAX_ALLOW_AGE_SECONDS]
             for session in due_sessions:
-                session.missed_tick_count += 1
+                session.missed_tick_count += 1 if is_punctual else LATE_TICK_WEIGHT
                 if now >= session.deadline and session.missed_tick_count > MAX_MISSED_TICK_COUNT:
                     self._end_session(session)
             if due_sessions and (batch is None or batch.done()):

@@ -149,6 +149,23 @@ class ClientTest(unittest.TestCase):
         self.assertEqual(self.run_blocking_app(is_revoked=False)[0]["status"], 200)
         self.assertEqual(self.run_blocking_app(is_revoked=True)[0]["status"], 403)
 
+    def test_saturated_event_loop_loses_no_response(self) -> None:
+        async def block_loop() -> None:
+            while True:
+                time.sleep(0.55)  # noqa: ASYNC251
+                await asyncio.sleep(0)
+
+        async def app(_: Scope, __: Any, send: Any) -> None:
+            blocker = asyncio.create_task(block_loop())
+            await asyncio.sleep(1)
+            await send({"type": "http.response.start", "status": 200})
+            blocker.cancel()
+
+        send = AsyncMock()
+        with patch("grantd._session.GRACE_SECONDS", 1.0):
+            asyncio.run(GrantdMiddleware(app, self.client, lambda _: ALLOWED_CHECK)({"type": "http", "path": "/"}, AsyncMock(), send))
+        self.assertEqual(send.await_args_list[0].args[0]["status"], 200)
+
     @unittest.expectedFailure
     def test_known_issue_revoke_does_not_end_a_file_that_the_server_sends(self) -> None:
         with self.assertRaises(ConnectionAbortedError):

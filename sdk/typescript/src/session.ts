@@ -13,6 +13,8 @@ const gracePeriodMs = 5_000;
 const takeoverMs = 750;
 /** A session ends without a denial only after so many ticks without an allow. The time that a blocked event loop has lost does not suffice. */
 const maxMissedTickCount = 3;
+/** On a blocked event loop, each iteration is a tick, and a check takes several. Output waits for that check anyway. */
+const lateTickWeight = 0.1;
 const maxBatchCheckCount = 1_000;
 
 /** The access of one request. The times are values of performance.now. */
@@ -66,6 +68,7 @@ export class SessionPoller {
   readonly #sessions = new Set<Session>();
   #timer: NodeJS.Timeout | undefined;
   #isChecking = false;
+  #tickedAt = 0;
 
   constructor(readonly client: Client) {}
 
@@ -92,9 +95,12 @@ export class SessionPoller {
       this.#timer = undefined;
     }
     const now = performance.now();
+    const tickWeight = now - this.#tickedAt < 2 * tickMs ? 1 : lateTickWeight;
+    this.#tickedAt = now;
     const dueSessions = [...this.#sessions].filter((session) => now - session.sentAt >= maxAllowAgeMs);
     for (const session of dueSessions) {
-      if (++session.missedTickCount > maxMissedTickCount && now >= session.deadline) {
+      session.missedTickCount += tickWeight;
+      if (session.missedTickCount > maxMissedTickCount && now >= session.deadline) {
         this.#endSession(session);
       }
     }

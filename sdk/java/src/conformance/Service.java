@@ -109,6 +109,9 @@ public final class Service extends HttpServlet {
     }
     if (request.getServletPath().equals("/async/redirect")) {
       AsyncContext context = request.startAsync();
+      if (!context.equals(request.getAsyncContext())) {
+        throw new IllegalStateException("the request has another AsyncContext than startAsync has returned");
+      }
       CompletableFuture.runAsync(() -> {
         response.setStatus(HttpServletResponse.SC_SEE_OTHER);
         response.setHeader("Location", "/message-count");

@@ -23,9 +23,6 @@ import java.io.FilterReader;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;
-import java.lang.reflect.InvocationHandler;
-import java.lang.reflect.InvocationTargetException;
-import java.lang.reflect.Proxy;
 import java.util.Collection;
 import java.util.Enumeration;
 import java.util.Map;
@@ -98,11 +95,11 @@ public final class GrantdFilter implements Filter {
 
   /** A request whose reads throw the refusal of a session once that has ended. They check after the data has arrived. */
   private static final class GuardedRequest extends HttpServletRequestWrapper {
-    private final GuardedResponse response;
+    private final ServletResponse response;
     private final Session session;
     private BufferedReader reader;
 
-    GuardedRequest(HttpServletRequest request, GuardedResponse response, Session session) {
+    GuardedRequest(HttpServletRequest request, ServletResponse response, Session session) {
       super(request);
       this.response = response;
       this.session = session;
@@ -112,30 +109,6 @@ public final class GrantdFilter implements Filter {
     @Override
     public AsyncContext startAsync() {
       return startAsync(this, response);
-    }
-
-    @Override
-    public AsyncContext startAsync(ServletRequest asyncRequest, ServletResponse asyncResponse) {
-      return guardCompletion(super.startAsync(asyncRequest, asyncResponse));
-    }
-
-    @Override
-    public AsyncContext getAsyncContext() {
-      return guardCompletion(super.getAsyncContext());
-    }
-
-    private AsyncContext guardCompletion(AsyncContext context) {
-      InvocationHandler handler = (proxy, method, arguments) -> {
-        if (method.getName().equals("complete")) {
-          response.replaceIfRefused();
-        }
-        try {
-          return method.invoke(context, arguments);
-        } catch (InvocationTargetException wrapper) {
-          throw wrapper.getCause();
-        }
-      };
-      return (AsyncContext) Proxy.newProxyInstance(AsyncContext.class.getClassLoader(), new Class<?>[] {AsyncContext.class}, handler);
     }
 
     @Override
@@ -257,7 +230,7 @@ public final class GrantdFilter implements Filter {
      * Replaces a response that has not been sent by the status of the refusal if the access has ended, and reports whether it did.
      * It does not throw, because a servlet that only sets headers expects no exception, and would not complete its response.
      */
-    boolean replaceIfRefused() {
+    private boolean replaceIfRefused() {
       try {
         if (!isCommitted()) {
           session.requireAccess();

@@ -5,6 +5,7 @@ import java.lang.reflect.Field;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -21,6 +22,10 @@ final class WebSocketGuard {
   /** How long the container can take to open the WebSocket after the handshake. */
   private static final long OPEN_TIMEOUT_NANOS = Duration.ofMinutes(10).toNanos();
   private static final long OPEN_POLL_NANOS = Duration.ofMillis(100).toNanos();
+  private static final long MAX_CHECK_LATENESS_NANOS = Duration.ofMillis(250).toNanos();
+  private static final long LATE_CHECK_TIMEOUT_NANOS = Duration.ofMillis(750).toNanos();
+  /** Tomcat delivers the rest of a message that has begun until the client answers the close frame, or this many milliseconds pass. */
+  private static final String CLOSE_TIMEOUT_PROPERTY = "org.apache.tomcat.websocket.SESSION_CLOSE_TIMEOUT";
 
   private static final System.Logger LOGGER = System.getLogger("grantd");
   /** A check and a close can both block, so the number of threads has no limit. */
@@ -84,8 +89,10 @@ final class WebSocketGuard {
       return;
     }
     try {
+      // After a pause of the process, the last allow has run out although no check was tried.
+      long minTimeoutNanos = session.getNanosUntilNextCheck() < -MAX_CHECK_LATENESS_NANOS ? LATE_CHECK_TIMEOUT_NANOS : 0;
       // Messages continue during the check, so a check that hangs must not extend the last allow.
-      long timeoutNanos = session.getNanosUntilDeadline();
+      long timeoutNanos = Math.max(session.getNanosUntilDeadline(), minTimeoutNanos);
       CompletableFuture.runAsync(session::requireAccess, EXECUTOR).orTimeout(timeoutNanos, TimeUnit.NANOSECONDS).join();
       scheduleCheck(session.getNanosUntilNextCheck());
     } catch (CompletionException exception) {
@@ -99,6 +106,8 @@ final class WebSocketGuard {
     for (Object messageHandler : List.copyOf((Collection<?>) socketType.getMethod("getMessageHandlers").invoke(socket))) {
       socketType.getMethod("removeMessageHandler", loadApiClass("MessageHandler")).invoke(socket, messageHandler);
     }
+    Object properties = socketType.getMethod("getUserProperties").invoke(socket);
+    Map.class.getMethod("put", Object.class, Object.class).invoke(properties, CLOSE_TIMEOUT_PROPERTY, 1L);
     Object closeCode = loadApiClass("CloseReason$CloseCodes").getMethod("getCloseCode", int.class).invoke(null, code);
     Class<?> reasonType = loadApiClass("CloseReason");
     Object reason = reasonType.getConstructor(loadApiClass("CloseReason$CloseCode"), String.class).newInstance(closeCode, "");
