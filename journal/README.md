@@ -139,6 +139,8 @@ The [glossary](../docs/glossary.md) defines the terms. An entry's figures, names
 | Scale | [real-machines](measurements/real-machines.md) | What did separate machines, real clocks and power loss show? |
 |  | [deployment-from-the-manual](measurements/deployment-from-the-manual.md) | Does the manual alone lead to the right configuration for cloud VMs? |
 |  | [soak](measurements/soak.md) | Do answers, memory and disk hold through two hours of faults? |
+|  | [hour-of-faults](measurements/hour-of-faults.md) | Why does each burst of checks fail in an hour of faults and expiry storms, and why are restarts slow? |
+|  | [where-the-time-goes](measurements/where-the-time-goes.md) | How far are the load and the checks from the limits of the hardware, and why? |
 |  | [agent-scaling](measurements/agent-scaling.md) | What do 1,000 agents cost, and where do local answers stop scaling? |
 |  | [check-replicas](decisions/check-replicas.md) | What do many check replicas cost the leader and the links between sites? |
 |  | [scaling-limits](measurements/scaling-limits.md) | Where does the design stop scaling? |
