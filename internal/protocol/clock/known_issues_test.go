@@ -83,3 +83,27 @@ func TestKnownIssueShortFreezeOfADistantSiteRaisesTheLimitOfTheWidth(t *testing.
 		return nil
 	})
 }
+
+// The witness of the faulty voter is ahead of the others. That voter overstates their step, and they follow its report.
+func TestKnownIssueFastHostClockEnlargesABackwardStep(t *testing.T) {
+	const step = -600 * time.Millisecond
+	c := newFullCluster(t, voterCount, nearSiteDelay)
+	c.setHostRate(c.nodes[0], 2)
+	c.stepWitnesses(c.nodes[:1], step/3)
+	c.stepWitnesses(c.nodes[1:], step)
+	c.runAndVerify(12 * time.Second)
+	_, refusal := c.getInterval(c.nodes[1])
+
+	c.setHostRate(c.nodes[0], 1)
+	c.stepWitnesses(c.nodes, 0)
+	c.runAndVerify(4 * time.Second)
+	c.acceptWitnessTime(c.nodes, 0, 0)
+	c.runAndVerify(6 * time.Second)
+	c.requireNarrowIntervals()
+	testutil.ExpectFailure(t, "CLOCK_ROLLED_BACK", func() error {
+		if refusal != nil {
+			return fmt.Errorf("%s refused after a step of %v: %w", c.nodes[1].name, step, refusal)
+		}
+		return nil
+	})
+}
