@@ -11,6 +11,7 @@ import (
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/client"
 	"polaris.example/grantd/internal/base/testutil"
+	"polaris.example/grantd/internal/model/writekind"
 	"polaris.example/grantd/internal/ops/manifest"
 )
 
@@ -202,7 +203,8 @@ type interruptedWriter struct {
 }
 
 func (w *interruptedWriter) BatchWrite(ctx context.Context, request *pb.BatchWriteRequest) (*pb.BatchWriteResponse, error) {
-	if request.Writes[0].GetRemoveMember() != nil && w.interrupt(ctx) != nil {
+	isRemoval := func(step *pb.Write) bool { return step.GetRemoveMember() != nil }
+	if writekind.HasStep(request.Writes[0], isRemoval) && w.interrupt(ctx) != nil {
 		w.pendingRequest = request
 		return nil, &client.Error{Reason: client.ReasonOutcomeUnknown}
 	}

@@ -254,3 +254,60 @@ func TestKillsRestoresAndDelayedBatchesUndoNoRevoke(t *testing.T) {
 		})
 	}
 }
+
+func TestShorterTTLDoesNotUndoAConcurrentRevoke(t *testing.T) {
+	const format = "owner: x\ndefault_ttl: %s\ngroups: [{name: g}]\nmemberships: [{group: g, subject: u0}]\n" +
+		"grants: [{subject: u1, resource: a, actions: read}, {group: g, resource: a, actions: read}]\nconditions:\n"
+	for _, subject := range []string{"u0", "u1"} {
+		for name, conditions := range map[string]string{"atomic": "  - {name: c, expression: 'true'}", "large": formatFillerConditions(0)} {
+			t.Run(name+" "+subject, func(t *testing.T) {
+				f := newApplyFixture(t)
+				f.applyFile(fmt.Sprintf(format, "30d")+"  - {name: first, expression: 'true'}", "")
+				content := fmt.Sprintf(format, "1d") + conditions
+				plan := f.planFile(content)
+				f.runCommands("revoke-subject " + subject)
+				_, err := plan.Apply(t.Context(), f.connectAs(""))
+				f.expectDenied(subject + " read a")
+				testutil.RequireEqual(t, "the error names the cause", strings.Contains(fmt.Sprint(err), "was revoked during this run"), true)
+				f.expectCommand(2, content, "apply -", "revoked by hand")
+				f.expectDenied(subject + " read a")
+				f.runCommands("check " + map[string]string{"u0": "u1", "u1": "u0"}[subject] + " read a")
+			})
+		}
+	}
+}
+
+func TestTombstoneDoesNotWithholdAChangedItem(t *testing.T) {
+	formatStart := func(offset time.Duration) string {
+		return "not_before: " + time.Now().Add(offset).Format(time.RFC3339) + ", ttl: 7d"
+	}
+	for name, fields := range map[string][2]string{
+		"depth": {"delegation_depth: 2", "delegation_depth: 1"}, "start": {formatStart(-24 * time.Hour), formatStart(time.Minute)},
+	} {
+		for _, isLost := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, " with a data loss: ", isLost), func(t *testing.T) {
+				f := newApplyFixture(t)
+				const format = fileHeader + "grants: [{subject: u0, resource: a, actions: read, %s}]"
+				image := f.createBackup()
+				f.applyFile(fmt.Sprintf(format, fields[0]), "")
+				if f.runCommands("revoke-subject u0"); isLost {
+					f = f.restoreAndReplay(image)
+				} else {
+					f.purgeRevokedRecords()
+				}
+				f.expectCommand(2, fmt.Sprintf(format, fields[0]), "apply - --dry-run", "revoked by hand")
+				f.applyFile(fmt.Sprintf(format, fields[1]), "", "+ grant")
+			})
+		}
+	}
+}
+
+func TestApplyAfterARestoreRepeatsTheLostReturnOfARevokedItem(t *testing.T) {
+	f := newApplyFixture(t)
+	const content = fileHeader + "grants: [{subject: u0, resource: a, actions: read}]"
+	f.applyFile(content, "")
+	image := f.createBackup()
+	f.runCommands("revoke-subject u0")
+	f.applyFile(content, "--restore-revoked")
+	f.restoreAndReplay(image).applyFile(content, "", "+ grant")
+}

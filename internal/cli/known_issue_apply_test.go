@@ -13,14 +13,6 @@ func (f *applyFixture) expectKnownIssue(description string, hasIssue bool) {
 	testutil.ExpectFailure(f.T, description, func() error { return map[bool]error{true: errors.New(description)}[hasIssue] })
 }
 
-func TestKnownIssueApplyReturnsARoleWhoseMarkerAKilledRunHasNotStored(t *testing.T) {
-	f := newApplyFixture(t)
-	const content = fileHeader + "roles: [{role: admin, subject: u1}]"
-	f.applyInSteps(content, 2)
-	f.runCommands("role remove u1 admin")
-	f.expectKnownIssue("the next run adds the role again", len(f.planFile(content).Changes) > 0)
-}
-
 func TestKnownIssueFirstRunAfterAPruneWithoutAMarkerOmitsTheMember(t *testing.T) {
 	f := newApplyFixture(t)
 	content := formatTeamFile("x", "u0, u1", "a")

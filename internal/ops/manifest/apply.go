@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -33,6 +34,10 @@ type plannedWrite struct {
 	direction direction
 	// narrowingPart is the removal of those actions that a put of an action set drops.
 	narrowingPart *pb.Write
+	// marker is a SetOwner that shares the batch of write, and is reverted if write fails. It can be nil.
+	marker *pb.Write
+	// precondition is that of change, if this is its first write.
+	precondition *pb.Precondition
 }
 
 func (p *Plan) addWrite(target phase, change *Change, write *pb.Write) {
@@ -117,28 +122,38 @@ func (a *application) sendBatch(ctx context.Context, batch []plannedWrite, isAto
 	if hasFailed {
 		return
 	}
-	request := &pb.BatchWriteRequest{Atomic: isAtomic}
-	for _, planned := range batch {
-		request.Writes = append(request.Writes, planned.write)
-	}
+	request, writeIndexes := newBatchRequest(batch, isAtomic)
 	// The cluster would run a canceled batch all the same, and its outcome would be unknown. The client's timeout bounds the call.
 	response, err := a.writer.BatchWrite(context.WithoutCancel(ctx), request)
+	revertError := revertMarkers(context.WithoutCancel(ctx), a.writer, batch, writeIndexes, response)
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
+	if revertError != nil {
+		a.errors.addError(0, "the markers of the refused roles or entitlements stay, so a later run may omit them: %w", revertError)
+	}
 	if err != nil {
 		a.result.HasUnknownOutcome = a.result.HasUnknownOutcome || client.AsError(err).Reason == client.ReasonOutcomeUnknown
 		a.errors.addError(0, "%w", err)
 		return
 	}
-	for index, result := range response.GetResults() {
+	for position, result := range response.GetResults() {
+		index, isPlanned := slices.BinarySearch(writeIndexes, position)
 		failure := apierror.FromProto(result.GetError())
 		a.result.HasUnknownOutcome = a.result.HasUnknownOutcome || failure != nil && failure.Reason == client.ReasonOutcomeUnknown
 		switch {
+		case failure == nil && !isPlanned:
 		case failure == nil:
 			a.addSuccess(batch[index].change, result)
 		case failure.Reason == client.ReasonFailedPrecondition && failure.Metadata["field"] == "fence":
 			a.errors.addError(0, "%w", errLockLost)
 			return
+		case strings.HasPrefix(failure.Metadata["field"], "preconditions[") && failure.Reason == client.ReasonFailedPrecondition:
+			a.errors.addError(0, "a record that the file shortens was revoked during this run: %w", failure)
+			if isAtomic {
+				return
+			}
+		case !isPlanned:
+			a.errors.addError(0, "update the marker of a role or an entitlement: %w", failure)
 		case isAtomic:
 			a.addAtomicFailure(batch, failure)
 			return

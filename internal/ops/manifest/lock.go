@@ -136,7 +136,9 @@ func (l *Lock) fencePlan(ctx context.Context, plan *Plan, isTakeover bool, creat
 		fence := &pb.Fence{Item: l.getKey(), OwnerPrefix: heldTokenPrefix + l.runID}
 		for _, current := range plan.steps {
 			for _, planned := range current.writes {
-				planned.write.Fence = fence
+				if planned.write.Fence = fence; planned.marker != nil {
+					planned.marker.Fence = fence
+				}
 			}
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/state/entity"
 )
 
@@ -23,11 +24,14 @@ type LostRevocations struct {
 	revokedKeys map[[2]string][]string
 	// markers has, by key, the values of the markers that the lost history has stored for revoked items.
 	markers map[string]string
+	objects lostObjects
 }
 
 // NewLostRevocations returns a LostRevocations that knows no record.
 func NewLostRevocations() *LostRevocations {
-	return &LostRevocations{map[string]entity.Tombstone{}, map[string][]string{}, map[[2]string][]string{}, map[string]string{}}
+	return &LostRevocations{
+		map[string]entity.Tombstone{}, map[string][]string{}, map[[2]string][]string{}, map[string]string{}, newLostObjects(),
+	}
 }
 
 // RecordLister is the part of a client that lists the records of owners.
@@ -37,13 +41,19 @@ type RecordLister interface {
 	ListMemberships(context.Context, *pb.ListMembershipsRequest) (*pb.ListMembershipsResponse, error)
 }
 
-// putRecord takes the creation or a renewal of a grant or a membership. owner can be empty for a renewal by hand.
-func (l *LostRevocations) putRecord(id, owner string, change *pb.Change) {
+// putRecord takes the creation or a renewal of a grant or a membership. For a renewal, creation is nil and owner can be empty.
+func (l *LostRevocations) putRecord(id, owner string, change *pb.Change, creation entity.ValidityRequest) {
 	previous, exists := l.tombstonesByID[id]
 	if owner = cmp.Or(previous.Owner, owner); owner == "" || IsTerraformLabel(owner) {
 		return
 	}
-	l.tombstonesByID[id] = entity.NewTombstone(owner, change, 0)
+	tombstone := entity.NewTombstone(owner, change, 0)
+	if grant, _ := creation.(*pb.GrantRequest); creation != nil {
+		tombstone.NotBefore, tombstone.DelegationDepth = model.TimeFromProto(creation.GetNotBefore()), int(grant.GetDelegationDepth())
+	} else if exists {
+		tombstone.NotBefore, tombstone.DelegationDepth = previous.NotBefore, previous.DelegationDepth
+	}
+	l.tombstonesByID[id] = tombstone
 	if !exists && change.Subject != "" {
 		l.idsBySubject[change.Subject] = append(l.idsBySubject[change.Subject], id)
 	}
@@ -78,7 +88,7 @@ func (l *LostRevocations) ReadLoweredRecords(ctx context.Context, cluster Record
 		if record.revocationCause == pb.RevocationCause_REVOCATION_CAUSE_LOWERED_FLOOR && record.createdIndex < firstLostIndex {
 			change := describeAccess(record.Item)
 			change.ExpiresAt = timestamppb.New(record.getEnd())
-			l.putRecord(record.ID, record.owner, change)
+			l.putRecord(record.ID, record.owner, change, record.Spec.(entity.ValidityRequest))
 		}
 	}
 	for owner := range owners {
@@ -102,14 +112,19 @@ func (l *LostRevocations) ReadLoweredRecords(ctx context.Context, cluster Record
 
 // AddEvent takes the successful events in order.
 func (l *LostRevocations) AddEvent(event *pb.AuditEvent) {
+	l.objects.addEvent(event)
 	write, change := event.GetWrite(), event.GetChange()
 	switch id := cmp.Or(change.GetGrantId(), cmp.Or(change.GetMembershipIds()...)); change.GetKind() {
 	case pb.Change_GRANT_CREATED, pb.Change_MEMBER_ADDED:
-		l.putRecord(id, cmp.Or(write.GetGrant().GetOwner(), write.GetAddMember().GetOwner()), change)
+		if grant, member := write.GetGrant(), write.GetAddMember(); grant != nil {
+			l.putRecord(id, grant.Owner, change, grant)
+		} else if member != nil {
+			l.putRecord(id, member.Owner, change, member)
+		}
 		// That run was allowed to restore the item, or has stored a marker for it.
 		delete(l.revokedKeys, [2]string{l.tombstonesByID[id].Owner, l.tombstonesByID[id].AccessDigest})
 	case pb.Change_GRANT_RENEWED, pb.Change_MEMBERSHIP_RENEWED:
-		l.putRecord(id, entity.ParseOwnerReason(write.GetRenew().GetReason()), change)
+		l.putRecord(id, entity.ParseOwnerReason(write.GetRenew().GetReason()), change, nil)
 	case pb.Change_GRANT_REVOKED:
 		l.endRecords(write.GetRevoke().GetReason(), change.GrantId)
 	case pb.Change_MEMBER_REMOVED:
@@ -133,13 +148,16 @@ func (l *LostRevocations) endRecords(reason string, ids ...string) {
 	}
 }
 
-// trackMarkers keeps what the runs, and the replays, of the lost history have noted as revoked. request can be nil.
+// trackMarkers keeps what the runs, and the replays, of the lost history have noted as revoked or as ended. request can be nil.
 func (l *LostRevocations) trackMarkers(request *pb.SetOwnerRequest) {
 	for _, key := range request.GetItems() {
 		switch kind := request.Owner; {
+		case l.markers[key] == entity.EndedMarker:
+			// The lost history releases it after the purge, but the replay revokes the record again.
 		case kind == "":
 			delete(l.markers, key)
-		case strings.HasPrefix(key, entity.MarkerKeyPrefix) && (kind == revokedMarker || kind == entity.TombstoneMarker):
+		case strings.HasPrefix(key, entity.MarkerKeyPrefix) &&
+			slices.Contains([]string{revokedMarker, entity.TombstoneMarker, entity.EndedMarker}, kind):
 			l.markers[key] = kind
 		}
 	}
@@ -154,8 +172,7 @@ func (l *LostRevocations) ListWrites() (writes []*pb.Write) {
 		}
 	}
 	for _, key := range slices.Sorted(maps.Keys(markers)) {
-		request := &pb.SetOwnerRequest{Items: []string{key}, Owner: markers[key]}
-		writes = append(writes, &pb.Write{Operation: &pb.Write_SetOwner{SetOwner: request}})
+		writes = append(writes, newMarkerWrite([]string{key}, "", markers[key]))
 	}
-	return writes
+	return append(writes, l.objects.listWrites()...)
 }

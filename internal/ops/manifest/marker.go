@@ -16,7 +16,7 @@ import (
 const (
 	// revokedMarker has the digests of an item that was revoked by hand, and of its reason. It outlasts the revoked record.
 	revokedMarker = "revoked"
-	// createdMarker has a role or an entitlement, and as its value a digest of the declaration with which it has existed.
+	// createdMarker has the digests of a role or an entitlement, and of a declaration with which it has existed.
 	createdMarker = "created"
 	// reuseMarker has a subject, and as its value the index of the reuse that an admin has accepted.
 	reuseMarker = "reuse"
@@ -36,6 +36,17 @@ func hashValues(values ...any) string {
 
 func (s *State) isMarkedEnded(record Record) bool {
 	return s.ownersByKey[entity.NewMarkerKey(record.owner, entity.EndedMarker, record.ID)] != ""
+}
+
+// listEndedMarkerKeys takes records that the plan ends. They need a marker while a replica of version 0.5.0, which lists no causes,
+// can answer. It follows the revocation, because it would otherwise hide a revocation by hand after a killed run.
+func (s *State) listEndedMarkerKeys(records ...Record) (keys []string) {
+	for _, record := range records {
+		if !s.hasFormat6() && !s.isMarkedEnded(record) {
+			keys = append(keys, entity.NewMarkerKey(record.owner, entity.EndedMarker, record.ID))
+		}
+	}
+	return keys
 }
 
 func hashValidity(rule Item) string {
@@ -62,6 +73,9 @@ func (p *planner) hasMovedEnd(rule Item) bool {
 // planMarkers must follow every other part of the plan.
 func (p *planner) planMarkers() {
 	if p.skipsLock = p.state.lacksClock() && p.onlyRemovesAccess(); p.skipsLock {
+		if p.state.hasFormat6() {
+			creationTracker{p}.planMarkerReleases()
+		}
 		return
 	}
 	creationTracker{p}.planCreatedMarkers()
@@ -69,7 +83,8 @@ func (p *planner) planMarkers() {
 	lacksEndedMarker := false
 	for key, records := range p.state.endedRecordsByKey {
 		for _, record := range records {
-			if record.isRevokedByOthers() && !p.withheldRecordIDs[record.ID] {
+			// Before format 6, the next run can ask a replica that lists no cause.
+			if (record.isRevokedByOthers() || record.isRevoked && !p.state.hasFormat6()) && !p.withheldRecordIDs[record.ID] {
 				p.markers[entity.NewMarkerKey(p.Owner, entity.EndedMarker, record.ID)] = entity.EndedMarker
 				lacksEndedMarker = lacksEndedMarker || !p.state.isMarkedEnded(record) &&
 					!slices.ContainsFunc(p.itemsByKey[key], record.hasSameContent)
@@ -100,4 +115,5 @@ func (p *planner) planMarkers() {
 		p.addOwnerWrites(phaseClaim, claims)
 		p.addOwnerWrites(phaseRelease, releases)
 	}
+	p.addOwnerWrites(phaseRelease, map[ownerChange][]string{{"", entity.EndedMarker}: p.endedMarkerKeys})
 }

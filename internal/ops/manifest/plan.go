@@ -10,7 +10,6 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	pb "polaris.example/grantd/api/grantdv1"
-	"polaris.example/grantd/internal/state/migration"
 )
 
 // Action is what a change does to an object.
@@ -37,6 +36,8 @@ type Change struct {
 	item        Item
 	// isRenewal marks a change that only moves the end of a grant or a membership.
 	isRenewal bool
+	// precondition requires the record that the change only shortens, so that the replacement does not undo a concurrent revocation.
+	precondition *pb.Precondition
 }
 
 // Options selects what a plan may change.
@@ -86,7 +87,9 @@ type planner struct {
 	// markers has the values that the plan needs under the keys of entity.NewMarkerKey.
 	markers map[string]string
 	// withheldRecordIDs has the revoked records whose items stay omitted.
-	withheldRecordIDs  map[string]bool
+	withheldRecordIDs map[string]bool
+	// endedMarkerKeys has the markers that must follow the plan's revocations.
+	endedMarkerKeys    []string
 	entitlementUpdates []entitlementUpdate
 	// revokedItemsByDigest caches listRevokedItems.
 	revokedItemsByDigest map[string][]revokedItem
@@ -139,7 +142,8 @@ func NewPlan(state *State, items []Item, options Options) (*Plan, error) {
 // finishPlan orders the writes.
 func (p *planner) finishPlan() (*Plan, error) {
 	p.steps = p.listSteps()
-	p.supportsFence = p.state.status == nil || migration.DecodeFormat(p.state.status.ClusterFormat) >= migration.Format6
+	assignPreconditions(p.steps)
+	p.supportsFence = p.state.hasFormat6()
 	return p.Plan, p.errors.joinErrors()
 }
 
@@ -256,6 +260,7 @@ func (p *planner) planDeletions(records []Record) {
 		case *pb.AddMemberRequest:
 			if !p.isRemovedWithGroup(record.Item) {
 				p.addMemberRemoval(getRemovalPhase(spec), change, spec, p.Owner)
+				p.endedMarkerKeys = append(p.endedMarkerKeys, p.state.listEndedMarkerKeys(records...)...)
 			}
 		default:
 			p.planNamedDeletion(change, record)

@@ -88,6 +88,13 @@ func (s *State) compareValidity(item Item, record Record) (differences []Differe
 	return differences, isRenewable
 }
 
+// shortensRecord reports whether item differs from record only in a shorter ttl, which does not restore a revoked item.
+func (s *State) shortensRecord(item Item, record Record) bool {
+	declared, present := s.resolveValidity(item), s.resolveValidity(record.Item)
+	return item.Spec.(entity.ValidityRequest).GetTtl() != nil && declared.end.Before(present.end) &&
+		!declared.start.After(present.start) && item.hasSameContent(record.Item)
+}
+
 func findLastEnding(records []Record) Record {
 	return slices.MaxFunc(records, func(a, b Record) int { return a.getEnd().Compare(b.getEnd()) })
 }
@@ -133,7 +140,11 @@ func (p *planner) planMembership(item Item, records []Record) {
 	default:
 		change := p.addChange(Replace, item, differences)
 		change.Effect = delegationsEffect
+		if p.Owner != "" && p.state.shortensRecord(item, record) {
+			change.precondition = &pb.Precondition{Group: request.Group, Subject: request.Subject, MemberGroup: request.MemberGroup}
+		}
 		p.addMemberRemoval(phaseClear, change, request, p.Owner)
+		p.endedMarkerKeys = append(p.endedMarkerKeys, p.state.listEndedMarkerKeys(records...)...)
 		p.addWrite(phaseAddMember, change, write)
 	}
 }
@@ -153,6 +164,7 @@ func (p *planner) addRevoke(change *Change, record Record) {
 	request := &pb.RevokeRequest{GrantId: record.ID}
 	if p.Owner != "" {
 		request.Reason = entity.FormatOwnerReason(record.owner)
+		p.endedMarkerKeys = append(p.endedMarkerKeys, p.state.listEndedMarkerKeys(record)...)
 	}
 	p.addWrite(phaseRevoke, change, &pb.Write{Operation: &pb.Write_Revoke{Revoke: request}})
 }
@@ -202,11 +214,17 @@ func (p *planner) planGrants(items []Item, records []Record) {
 		}
 		var change *Change
 		if len(records) > 0 {
+			// The record that item only shortens comes first.
+			index := max(0, slices.IndexFunc(records, func(record Record) bool { return p.state.shortensRecord(item, record) }))
+			records[0], records[index] = records[index], records[0]
 			differences, _ := p.state.compareValidity(item, records[0])
 			change = p.addChange(Replace, item,
 				append(listDifferences(flattenSpec(records[0].Spec), flattenSpec(item.Spec), validityFields...), differences...))
 			if records[0].Spec.(*pb.GrantRequest).DelegationDepth > 0 {
 				change.Effect = delegationsEffect
+			}
+			if p.Owner != "" && p.state.shortensRecord(item, records[0]) {
+				change.precondition = &pb.Precondition{GrantId: records[0].ID}
 			}
 			p.addRevoke(change, records[0])
 			records = records[1:]

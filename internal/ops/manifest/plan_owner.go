@@ -93,6 +93,7 @@ func (p *planner) planTransfers() {
 			change.Effect = "ends the former owner's record, and what was delegated through it"
 			if membership, isMembership := record.Spec.(*pb.AddMemberRequest); isMembership {
 				p.addMemberRemoval(phaseTransfer, change, membership, record.owner)
+				p.endedMarkerKeys = append(p.endedMarkerKeys, p.state.listEndedMarkerKeys(record)...)
 			} else {
 				p.addRevoke(change, record)
 			}

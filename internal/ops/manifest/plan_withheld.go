@@ -159,8 +159,12 @@ func (p revocationFinder) listTombstones(item Item) []entity.Tombstone {
 	if len(p.state.tombstonesByDigest) == 0 || !hasValidity {
 		return nil
 	}
+	grant, _ := item.Spec.(*pb.GrantRequest)
+	start := declared.GetNotBefore().AsTime()
 	return slices.DeleteFunc(slices.Clone(p.state.tombstonesByDigest[entity.HashAccess(describeAccess(item))]), func(t entity.Tombstone) bool {
-		return t.Owner != p.Owner && !p.inheritsRevocations(item) || !declared.GetNotBefore().AsTime().Before(t.ExpiresAt.ToTime()) ||
+		return t.Owner != p.Owner && !p.inheritsRevocations(item) || !start.Before(t.ExpiresAt.ToTime()) ||
+			t.DelegationDepth != entity.UnknownDepth && t.DelegationDepth != int(grant.GetDelegationDepth()) ||
+			declared.GetTtl() != nil && t.NotBefore.ToTime().Before(start) ||
 			declared.GetExpiresAt() != nil && model.TimeFromProto(declared.GetExpiresAt()) != t.ExpiresAt
 	})
 }

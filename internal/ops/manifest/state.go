@@ -16,6 +16,7 @@ import (
 	"polaris.example/grantd/client"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/state/entity"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/queries"
 )
 
@@ -115,6 +116,11 @@ func (s *State) getTime() time.Time {
 		return earliest
 	}
 	return floor
+}
+
+// hasFormat6 is false if the cluster is known to have an earlier format.
+func (s *State) hasFormat6() bool {
+	return s.status == nil || migration.DecodeFormat(s.status.ClusterFormat) >= migration.Format6
 }
 
 // lacksClock is true while the cluster accepts only revocations.

@@ -40,10 +40,15 @@ type Tombstone struct {
 	Owner string
 	// AccessDigest is the result of HashAccess.
 	AccessDigest string
-	ExpiresAt    model.Time
+	// NotBefore is ExpiresAt, and DelegationDepth is UnknownDepth, if a data loss has left only a renewal of the record.
+	NotBefore, ExpiresAt model.Time
+	DelegationDepth      int
 	// CreatedIndex is 0 if a data loss has removed the revocation.
 	CreatedIndex uint64
 }
+
+// UnknownDepth matches every delegation depth.
+const UnknownDepth = -1
 
 // HashAccess returns a digest of the holder of a grant or a membership, and of what that allows.
 func HashAccess(change *pb.Change) string {
@@ -54,14 +59,16 @@ func HashAccess(change *pb.Change) string {
 	return hex.EncodeToString(digest[:16])
 }
 
-// NewTombstone takes a change that describes the record.
+// NewTombstone takes a change that describes the record. That has neither its start nor its delegation depth.
 func NewTombstone(owner string, change *pb.Change, createdIndex uint64) Tombstone {
-	return Tombstone{owner, HashAccess(change), model.TimeFromProto(change.ExpiresAt), createdIndex}
+	end := model.TimeFromProto(change.ExpiresAt)
+	return Tombstone{owner, HashAccess(change), end, end, UnknownDepth, createdIndex}
 }
 
 // GetKey returns the owned item of t.
 func (t Tombstone) GetKey() string {
-	return NewMarkerKey(t.Owner, TombstoneMarker, fmt.Sprintf("%s %d %d", t.AccessDigest, int64(t.ExpiresAt), t.CreatedIndex))
+	return NewMarkerKey(t.Owner, TombstoneMarker,
+		fmt.Sprintf("%s %d %d %d %d", t.AccessDigest, int64(t.NotBefore), int64(t.ExpiresAt), t.DelegationDepth, t.CreatedIndex))
 }
 
 // ParseTombstone is the inverse of GetKey.
@@ -69,6 +76,7 @@ func ParseTombstone(key string) (t Tombstone, isTombstone bool) {
 	if !strings.Contains(key, " "+TombstoneMarker+" ") {
 		return t, false
 	}
-	_, err := fmt.Sscanf(key, NewMarkerKey("%s", TombstoneMarker, "%s %d %d"), &t.Owner, &t.AccessDigest, &t.ExpiresAt, &t.CreatedIndex)
+	_, err := fmt.Sscanf(key, NewMarkerKey("%s", TombstoneMarker, "%s %d %d %d %d"),
+		&t.Owner, &t.AccessDigest, &t.NotBefore, &t.ExpiresAt, &t.DelegationDepth, &t.CreatedIndex)
 	return t, err == nil
 }

@@ -29,6 +29,8 @@ func (p purger) putTombstone(g entity.Grant) {
 	})
 	if !hasLostGroup && GetOwner(p.View, entity.NewLockKey(g.Owner)) != "" &&
 		GetOwner(p.View, entity.NewMarkerKey(g.Owner, entity.EndedMarker, id)) == "" {
-		PutOwner(p.Transaction, entity.NewTombstone(g.Owner, change, g.ID.GetIndex()).GetKey(), entity.TombstoneMarker)
+		tombstone := entity.NewTombstone(g.Owner, change, g.ID.GetIndex())
+		tombstone.NotBefore, tombstone.DelegationDepth = g.GetValidity().NotBefore, int(g.DelegationDepth)
+		PutOwner(p.Transaction, tombstone.GetKey(), entity.TombstoneMarker)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/state/access"
 	"polaris.example/grantd/internal/state/execution"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/state/validation"
 )
@@ -33,6 +34,11 @@ func (o setOwnerOperation) ValidateRequest() *apierror.Error {
 		failure = cmp.Or(failure, model.ValidateText(fmt.Sprintf("items[%d]", index), item, validation.MaxReasonBytes))
 	}
 	return failure
+}
+
+// NeedsNoClock is true for a release, which gives no access.
+func (o setOwnerOperation) NeedsNoClock(e *execution.Context) bool {
+	return o.Owner == "" && e.HasRule(migration.OwnerReleasesNeedNoClock)
 }
 
 func (o setOwnerOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
