@@ -142,16 +142,21 @@ func listOffboardedLinks(e *execution.Context, user *pb.DirectoryEntry) personNa
 		return nil
 	}
 	people := e.GetPersonTable()
-	isOtherActiveUser := func(other *pb.DirectoryEntry) bool {
-		return other.Active && other.EntryId != user.EntryId && !people.IsUnconfirmed(other)
-	}
 	// An active user that only a token ID connects to the person does not keep its linked subjects.
 	for _, person := range []*pb.Person{people.FindWholePerson(user.Target, people.FindPerson), people.FindPerson(user.Target)} {
-		if len(person.LinkedSubjects) > 0 && !slices.ContainsFunc(people.ListUsers(person), isOtherActiveUser) {
+		if len(person.LinkedSubjects) > 0 && !hasOtherActiveUser(e, person, user) {
 			return listNames(e, person.LinkedSubjects)
 		}
 	}
 	return nil
+}
+
+// hasOtherActiveUser reports whether person has a confirmed, active user besides user.
+func hasOtherActiveUser(e *execution.Context, person *pb.Person, user *pb.DirectoryEntry) bool {
+	people := e.GetPersonTable()
+	return slices.ContainsFunc(people.ListUsers(person), func(other *pb.DirectoryEntry) bool {
+		return other.Active && other.EntryId != user.EntryId && !people.IsUnconfirmed(other)
+	})
 }
 
 // listSubjects includes the case variants.

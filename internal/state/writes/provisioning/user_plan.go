@@ -35,6 +35,8 @@ type userPlan struct {
 	// reusedSubjects lose their rights for good, and those of dormantNames wait for an admin.
 	reusedSubjects []string
 	dormantNames   []dormantName
+	// reinstatedLinks have been suspended until the first activation of the user.
+	reinstatedLinks []string
 	// userIDDigest identifies the tokens of the new holder of reusedSubjects.
 	userIDDigest []byte
 
@@ -78,6 +80,9 @@ func (p *userPlan) planPerson(e *execution.Context) {
 	p.planMerges(e)
 	if p.previous.Active && (!p.user.Active || p.changesPerson && e.HasRule(migration.ChangesOfPersonOffboardLinks)) {
 		p.offboardedNames = listOffboardedLinks(e, p.previous)
+	}
+	if e.HasRule(migration.ChangesOfPersonOffboardLinks) {
+		p.planInactiveLinks(e)
 	}
 }
 
