@@ -13,6 +13,7 @@ import (
 	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/model/writekind"
 	"polaris.example/grantd/internal/state"
+	"polaris.example/grantd/internal/state/auditlog"
 	"polaris.example/grantd/internal/state/kv"
 	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/statetest"
@@ -73,11 +74,19 @@ func importStore(t *testing.T, image *bytes.Buffer) *memorykv.Volume {
 	return volume
 }
 
+// stalledArchive seals nothing, so the reclamation pauses after each jump of the floor.
+type stalledArchive struct{ auditlog.NoArchive }
+
+func (stalledArchive) GetSealedSequence(uint64) uint64 { return 0 }
+
 // replayHistory applies history to the state in volume, in random transactions and with random crashes and transfers.
 func replayHistory(t *testing.T, seed uint64, volume *memorykv.Volume, history []statetest.RecordedEntry) {
 	random := rand.New(rand.NewPCG(seed, 1))
 	f := &statetest.Fixture{TB: t, Store: statetest.OpenStore(t, volume)}
 	options := state.Options{ReclaimBudget: 1 << (seed % 8)}
+	if seed%3 == 0 {
+		options.AuditArchive = stalledArchive{}
+	}
 	for f.ReopenMachine(options); ; {
 		remaining := history[f.Machine.GetSummary().Index+1-history[0].Index:]
 		if len(remaining) == 0 {

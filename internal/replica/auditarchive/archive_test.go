@@ -15,6 +15,7 @@ import (
 	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/state/audit"
+	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -202,6 +203,7 @@ func TestHistoryShowsTheEndByCascade(t *testing.T) {
 	f.b.isDown = true
 	f.advanceTime(maxUnsealedAge)
 	f.advanceTime(day)
+	f.advanceTime(tables.PurgePause)
 	expectEnds(f.a)
 	f.b.expectHistory("carol", 2, "CASCADE_UNKNOWNCASCADE_UNKNOWN")
 	f.b.runUntilIdle()

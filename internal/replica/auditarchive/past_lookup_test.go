@@ -212,10 +212,21 @@ func (v *voter) describeAnswers(at *timestamppb.Timestamp) (string, error) {
 	return strings.Join(lines, "\n"), nil
 }
 
-// recordHistory has about 6 minutes between its steps, and three times a pause of hours.
-func recordHistory(t *testing.T, seed uint64, stepCount int, setUp ...string) *pastHistory {
+func newPastHistory(t *testing.T, seed uint64) *pastHistory {
 	h := &pastHistory{fixture: newFixture(t), successCounts: map[string]int{}}
 	h.random, h.b.isDown = rand.New(rand.NewPCG(seed, 1)), true
+	return h
+}
+
+func (h *pastHistory) recordAnswers() {
+	answer, err := h.a.describeAnswers(nil)
+	testutil.RequireNoError(h, err)
+	h.times, h.answers = append(h.times, h.now), append(h.answers, answer)
+}
+
+// recordHistory has about 6 minutes between its steps, and three times a pause of hours.
+func recordHistory(t *testing.T, seed uint64, stepCount int, setUp ...string) *pastHistory {
+	h := newPastHistory(t, seed)
 	for _, write := range setUp {
 		h.applyWrites("admin", h.parseWrite(write))
 	}
@@ -227,9 +238,7 @@ func recordHistory(t *testing.T, seed uint64, stepCount int, setUp ...string) *p
 		for hour := 0; step%(stepCount/3) == stepCount/4 && hour < 20; hour++ {
 			h.advanceTime(20 * time.Minute)
 		}
-		answer, err := h.a.describeAnswers(nil)
-		testutil.RequireNoError(t, err)
-		h.times, h.answers = append(h.times, h.now), append(h.answers, answer)
+		h.recordAnswers()
 	}
 	h.advanceTime(time.Second)
 	return h

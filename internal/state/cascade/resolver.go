@@ -20,7 +20,7 @@ type resolver struct {
 	// idsByListing has the listings that were read, and missingListings those that a traversal needed and that were not read yet.
 	idsByListing    map[keyspace.Listing][]model.ID
 	missingListings []keyspace.Listing
-	// recordsByID is the cache of FindRecord. It has the zero value for a record that does not exist.
+	// recordsByID is the cache of findRecord. It has the zero value for a record that does not exist.
 	recordsByID map[model.ID]entity.Grant
 	// idsByEntitlement is the cache of listElevations.
 	idsByEntitlement map[string][]model.ID
@@ -51,6 +51,7 @@ func NewResolver(snapshot *tables.Snapshot) auditlog.CascadeResolver {
 // ResolveCascades finds the grants and memberships that the records' revocations ended without naming
 // them. Apply does not, because it takes time proportional to their number. A grant stays in the
 // state for model.RetryWindow after its expiry, so the result is complete for a record younger than that.
+// After a jump of the floor, that age counts from the earlier floor while the reclamation pauses.
 //
 // Each round descends one level in the trees of all records, and reads that level's listings in one pass.
 func (r *resolver) ResolveCascades(records []*wire.SegmentRecord, grantees []string, afterStep func()) error {
@@ -78,7 +79,7 @@ func (r *resolver) ResolveCascades(records []*wire.SegmentRecord, grantees []str
 	for _, result := range records {
 		if result.CascadeEnds = nil; audit.HasChange(result.Record, audit.IsCascade) {
 			result.CascadeEnds = entriesByIndex[result.Record.Index].endsBySequence[result.Record.Sequence]
-			result.HasUnknownCascade = model.TimeFromProto(result.Record.TimeFloor) <= r.view.Summary.Floor.Add(-model.RetryWindow)
+			result.HasUnknownCascade = model.TimeFromProto(result.Record.TimeFloor) <= r.view.Grants.GetCompleteExpiry()
 		}
 	}
 	return r.view.GetError()
@@ -133,7 +134,8 @@ func (r *resolver) listElevations(entitlementID string) []model.ID {
 func (r *resolver) findRecord(id model.ID) (entity.Grant, bool) {
 	record, isCached := r.recordsByID[id]
 	if !isCached {
-		if found, exists := r.view.Grants.FindRecord(id); exists {
+		if found, exists := r.view.Grants.FindStoredRecord(id); exists && found.Subject != entity.EntitlementRootSubject &&
+			found.GetValidity().ExpiresAt > r.view.Grants.GetCompleteExpiry() {
 			record = found
 		}
 		r.recordsByID[id] = record

@@ -60,6 +60,16 @@ func (t GrantTable) HasReclaimedGrants() bool {
 	return expiry != 0 && expiry > t.view.Summary.Floor.Add(-model.RetryWindow)
 }
 
+// GetCompleteExpiry returns a time after which this view and the check index have every grant that expires, unless it is purged.
+// The result can rise while the view is open.
+func (t GrantTable) GetCompleteExpiry() model.Time {
+	expiry := t.view.Summary.GetReclamationFloor().Add(-model.RetryWindow)
+	if reclaimed := t.view.index.GetLastReclaimedExpiry(); reclaimed != 0 {
+		return max(expiry, reclaimed)
+	}
+	return expiry
+}
+
 // WalkChain yields g and then its ancestors, at most model.MaxDelegationDepth of them.
 func (t GrantTable) WalkChain(g entity.Grant) iter.Seq[entity.Grant] {
 	return func(yield func(entity.Grant) bool) {

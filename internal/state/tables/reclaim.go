@@ -51,8 +51,11 @@ func (t *Transaction) ReclaimEnded(baseCount, writeCount int) {
 // advanceSweep does a bounded slice of work. Between sweeps it does not touch the store.
 func (r *reclaimer) advanceSweep(t sweeper, baseCount, writeCount int) {
 	floor, budget := t.Summary.Floor, baseCount+writeCount
-	t.index.Reclaim(floor, budget)
-	r.deleteAuditRecords(t, false)
+	isPaused := t.Summary.updateReclamationPause(r.archive)
+	t.index.Reclaim(t.Summary.GetReclamationFloor(), budget)
+	if r.deleteAuditRecords(t, false); isPaused {
+		return
+	}
 	if floor >= r.nextQuotaSweep {
 		r.advanceQuotaSweep(t, budget)
 	}

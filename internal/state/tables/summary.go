@@ -43,6 +43,8 @@ type Summary struct {
 	audit        auditlog.Chain
 	purge        purgeProgress
 	buckets      bucketSet
+	// reclamationPause differs between replicas.
+	reclamationPause reclamationPause
 	// denyRuleUsage is nil or immutable.
 	denyRuleUsage *DenyRuleUsage
 	// defaultQuota and quotaPeak are nil or immutable.

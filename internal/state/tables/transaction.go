@@ -237,6 +237,7 @@ func (t *Transaction) AdvanceFloor(data *wire.LogEntry) (model.Interval, *apierr
 	}
 	t.lacksClock = false
 	t.Summary.purge.observeFloor(t.Summary.Floor, interval.Earliest)
+	t.Summary.pauseReclamation(interval.Earliest)
 	t.recordFloorJump(interval.Earliest)
 	t.Summary.Floor = max(t.Summary.Floor, interval.Earliest)
 	interval.Earliest = t.Summary.Floor
