@@ -49,15 +49,20 @@ func (v *View) getDependencies(shard byte) (_ *wire.StoredDependencies, isPruned
 // DependencyShards has changed shards that are not stored yet.
 type DependencyShards map[byte]*wire.StoredDependencies
 
+// loadShard adds the stored shard of hash to shards, unless it is there.
+func (v *View) loadShard(shards DependencyShards, hash uint64) {
+	if shards[byte(hash)] == nil {
+		shards[byte(hash)], _ = v.getDependencies(byte(hash))
+	}
+}
+
 // loadTargets returns the hashes of each membership and group of path, and adds their stored shards to shards.
 func (v *View) loadTargets(shards DependencyShards, path model.Path) (hashes []uint64) {
 	for _, id := range path.Memberships {
 		membership, _ := v.Grants.FindMembership(id)
 		for _, target := range []DependencyTarget{{membership.MemberOf, ""}, {membership.MemberOf, membership.Subject}} {
 			hash := target.computeHash()
-			if shards[byte(hash)] == nil {
-				shards[byte(hash)], _ = v.getDependencies(byte(hash))
-			}
+			v.loadShard(shards, hash)
 			hashes = append(hashes, hash)
 		}
 	}
@@ -73,11 +78,16 @@ func (v *View) CanAddDependencies(shards DependencyShards, path model.Path, maxL
 // AddDependencies makes the grant of q, or q itself if it is pending, depend in
 // shards on each membership and group of path. It fails if a shard is full.
 func (v *View) AddDependencies(shards DependencyShards, q entity.Request, path model.Path) (isAdded bool) {
+	return shards.addDependencies(q, v.loadTargets(shards, path)...)
+}
+
+// addDependencies takes the hashes of targets whose shards are loaded.
+func (shards DependencyShards) addDependencies(q entity.Request, hashes ...uint64) (isAdded bool) {
 	id, expiresAt := q.ID, q.ApprovalDeadline
 	if q.GrantId != "" {
 		id, expiresAt = q.ParseGrantID(), q.ExpiresAt
 	}
-	for _, hash := range v.loadTargets(shards, path) {
+	for _, hash := range hashes {
 		stored := shards[byte(hash)]
 		if len(stored.Dependencies) >= MaxShardLength {
 			return false

@@ -2,10 +2,12 @@ package tables
 
 import (
 	"math"
+	"slices"
 
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/state/entity"
 	"polaris.example/grantd/internal/state/migration"
+	"polaris.example/grantd/internal/wire"
 )
 
 // A pending request also depends on the paths of its approvers. A removal thereby finds the approval while it can
@@ -52,4 +54,25 @@ func (t RequestTable) MoveApprovals(shards DependencyShards, q entity.Request) (
 // IsPathUnaffected reports whether a removal that has found the pending request q concerns only its approvers.
 func (t RequestTable) IsPathUnaffected(q entity.Request) bool {
 	return t.view.HasRule(migration.ApprovalsFollowTheirApprovers) && t.getStoredPath(q, math.MaxUint64).ExpiresAt > t.view.Summary.Floor
+}
+
+// RestoreDependency undoes RemoveDependencies for the pending request q, if a valid path of its requester or of an approver
+// still passes through target. The removal of one owner's membership leaves the others of that member.
+func (t RequestTable) RestoreDependency(shards DependencyShards, q entity.Request, target DependencyTarget) {
+	if !t.view.HasRule(migration.ApprovalsFollowTheirApprovers) || target.Member == "" {
+		return
+	}
+	isTarget := func(id model.ID) bool {
+		membership, _ := t.view.Grants.FindMembership(id)
+		return membership.MemberOf == target.Group && membership.Subject == target.Member
+	}
+	needsTarget := func(path model.Path) bool {
+		return path.ExpiresAt > t.view.Summary.Floor && slices.ContainsFunc(path.Memberships, isTarget)
+	}
+	isApproverOnTarget := func(stored *wire.StoredApproval) bool { return needsTarget(t.getPath("", stored.PathKeys, math.MaxUint64)) }
+	if needsTarget(t.getStoredPath(q, math.MaxUint64)) || slices.ContainsFunc(q.Stored.Approvals, isApproverOnTarget) {
+		hash := target.computeHash()
+		t.view.loadShard(shards, hash)
+		shards.addDependencies(q, hash)
+	}
 }

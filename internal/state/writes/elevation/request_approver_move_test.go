@@ -12,12 +12,13 @@ import (
 )
 
 // In each history, "+" adds the first approver to a team, "-" removes it, "x" deletes the team,
-// ">" moves it in one write, and "wait" outlasts the purge.
+// ">" moves it in one write, "o" adds and removes an owner's membership, and "wait" outlasts the purge.
 func TestApprovalCountsWhileItsApproverStaysInTheGroup(t *testing.T) {
 	for history, isCounted := range map[string]bool{
 		">sre": true, "+sre -dba +dba -sre": true, "+sre -dba +dba xsre": true,
 		"+sre -dba wait": true, "+sre -dba +dba -sre +sre -dba wait": true,
 		"-dba +sre +dba -sre": false, "+sre -dba -sre +dba": false, "+sre -dba -sre +dba +sre -dba": false, "+sre -dba -sre +sre wait": false,
+		"odba +sre -dba +dba -sre": true, "odba +sre -dba wait": true, "odba -dba +sre +dba -sre": false,
 	} {
 		f, request := newApprovalByTeamMember(t, migration.LatestFormat)
 		for step := range strings.FieldsSeq(history) {
@@ -27,6 +28,8 @@ func TestApprovalCountsWhileItsApproverStaysInTheGroup(t *testing.T) {
 				f.RunWrite("admin", membershipFormat, team, "bob", 7200)
 			case '-':
 				f.RunWrite("admin", `remove_member {group: %q subject: "bob"}`, team)
+			case 'o':
+				addAndRemoveOwnedMembership(f, team, "bob")
 			case 'x':
 				f.RunWrite("admin", `delete_group {group: %q}`, team)
 			case '>':
@@ -41,4 +44,21 @@ func TestApprovalCountsWhileItsApproverStaysInTheGroup(t *testing.T) {
 		f.ExpectWrite("carol", f.NewApproval(request), statetest.Succeeded)
 		testutil.RequireEqual(t, "access after "+history, f.DecideCheck("dave", "orders").Reason == pb.Reason_ALLOWED, isCounted)
 	}
+}
+
+func addAndRemoveOwnedMembership(f *statetest.Fixture, group, subject string) {
+	f.Helper()
+	f.RunWrite("admin", `add_member {group: %q subject: %q owner: "file" ttl {seconds: 600}}`, group, subject)
+	f.RunWrite("admin", `remove_member {group: %q subject: %q owner: "file"}`, group, subject)
+}
+
+func TestPendingRequestFollowsItsRequesterAfterTheRemovalOfAnotherMembership(t *testing.T) {
+	f := newTwoTeamsFixture(t, migration.LatestFormat, 1)
+	request := requestFor(f, "alice", time.Hour).Request
+	addAndRemoveOwnedMembership(f, "sre", "alice")
+	f.RunWrite("admin", leaveFormat, "sre")
+	f.ExpectWrite("bob", f.NewApproval(request), statetest.Succeeded)
+	f.ExpectCheck("alice", "db", pb.Reason_ALLOWED)
+	f.RunWrite("admin", leaveFormat, "dba")
+	f.ExpectCheck("alice", "db", pb.Reason_REVOKED)
 }

@@ -80,6 +80,7 @@ func RevokeDependents(e *execution.Context, target tables.DependencyTarget) {
 		dependent, isGrant := e.Grants.FindGrant(id)
 		if !isGrant {
 			if q, isPending := e.Requests.FindUndecidedRequest(id); isPending {
+				e.Requests.RestoreDependency(shards, q, target)
 				hasMovedApproval := e.Requests.MoveApprovals(shards, q)
 				// Without a replacement, the request ends with its stored path.
 				if isReplaced := !e.Requests.IsPathUnaffected(q) && replacePath(e, shards, q); !isReplaced && hasMovedApproval {
