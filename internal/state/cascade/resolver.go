@@ -79,10 +79,18 @@ func (r *resolver) ResolveCascades(records []*wire.SegmentRecord, grantees []str
 	for _, result := range records {
 		if result.CascadeEnds = nil; audit.HasChange(result.Record, audit.IsCascade) {
 			result.CascadeEnds = entriesByIndex[result.Record.Index].endsBySequence[result.Record.Sequence]
-			result.HasUnknownCascade = model.TimeFromProto(result.Record.TimeFloor) <= r.view.Grants.GetCompleteExpiry()
+			result.HasUnknownCascade = r.mayLackEnds(model.TimeFromProto(result.Record.TimeFloor))
 		}
 	}
 	return r.view.GetError()
+}
+
+// mayLackEnds reports whether a grant that was live at recordFloor may have left the state, also under a floor that a restore has lowered.
+func (r *resolver) mayLackEnds(recordFloor model.Time) bool {
+	lowering := r.view.Summary.Access.Tokens.GetFloorLowering()
+	precedesLowering := recordFloor <= model.Time(lowering.LoweredUnixNanos) || recordFloor > r.view.Summary.Floor
+	return recordFloor <= r.view.Grants.GetCompleteExpiry() ||
+		precedesLowering && recordFloor <= model.Time(lowering.WrongFloorUnixNanos).Add(-model.RetryWindow)
 }
 
 // resolveEntry sets the cascades of entry as far as idsByListing has their listings.
