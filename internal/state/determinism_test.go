@@ -122,6 +122,25 @@ func replayHistory(t *testing.T, seed uint64, volume *memorykv.Volume, history [
 	}
 }
 
+// rareWrites are sequences that the random histories do not reach: an inactive user under a linked name, the correction
+// of a shared external ID, and the removal of a second membership of a pending request's requester.
+var rareWrites = []string{
+	`link_subject {subject: "ann" other_subject: "ann-key"}`,
+	`put_directory_entry {entry {kind: USER entry_id: "u" external_id: "100001" name: "ann" target: "ann"}}`,
+	`put_directory_entry {entry {kind: USER entry_id: "u" external_id: "100001" name: "ann" target: "ann" revision: 1 active: true}}`,
+	`put_directory_entry {entry {kind: USER entry_id: "v" external_id: "100001" name: "bob" target: "bob" active: true}}`,
+	`put_directory_entry {entry {kind: USER entry_id: "u" external_id: "100001" name: "ann" target: "ann" revision: 2}}`,
+	`put_directory_entry {entry {kind: USER entry_id: "v" external_id: "100002" name: "bob" target: "bob" revision: 1 active: true}}`,
+	`create_group {group: "team"}`,
+	`add_member {group: "team" subject: "admin" ttl {seconds: 9000}}`,
+	`create_entitlement {entitlement {name: "db" resource: "db" actions: "read" requesters {stored_groups: "team"}
+		approvers {subjects: "bob"} required_approvals: 1}}`,
+	`request_access {entitlement: "db" actions: "read" justification: "outage"}`,
+	`add_member {group: "team" subject: "admin" owner: "file" ttl {seconds: 600}}`,
+	`remove_member {group: "team" subject: "admin" owner: "file"}`,
+	`remove_member {group: "team" subject: "admin"}`,
+}
+
 func TestResultsDoNotDependOnBatchingReclamationOrRestarts(t *testing.T) {
 	t.Run("long chains of grants and requests", func(t *testing.T) {
 		t.Parallel()
@@ -129,6 +148,22 @@ func TestResultsDoNotDependOnBatchingReclamationOrRestarts(t *testing.T) {
 			var start bytes.Buffer
 			testutil.RequireNoError(t, statetest.NewFixture(t).Store.Export(&start, nil))
 			replayHistory(t, seed, importStore(t, &start), statetest.RecordRandomHistory(t, seed))
+		}
+	})
+	t.Run("rare sequences", func(t *testing.T) {
+		t.Parallel()
+		f, start := statetest.NewFixture(t), &bytes.Buffer{}
+		testutil.RequireNoError(t, f.Store.Export(start, nil))
+		f.ReplaceMachineStore(scanCheckingStore{f.Store, t})
+		var history []statetest.RecordedEntry
+		for _, write := range rareWrites {
+			data := f.NewEntry(statetest.NewCaller("admin"), f.ParseWrite("%s", write))
+			applied := f.ApplyEntry(data)
+			testutil.RequireEqual(t, "error of "+write, applied.Results[0].Writes[0].GetError().GetMessage(), "")
+			history = f.AppendRecordedEntry(history, data, applied)
+		}
+		for seed := range uint64(8) {
+			replayHistory(t, seed, importStore(t, bytes.NewBuffer(start.Bytes())), history)
 		}
 	})
 	t.Run("every kind of write", func(t *testing.T) {

@@ -1336,9 +1336,7 @@ type StoredSubjectHistory struct {
 	RefusedStartUnixNanos int64 `protobuf:"fixed64,10,opt,name=refused_start_unix_nanos,json=refusedStartUnixNanos,proto3" json:"refused_start_unix_nanos,omitempty"`
 	RefusedEndUnixNanos   int64 `protobuf:"fixed64,11,opt,name=refused_end_unix_nanos,json=refusedEndUnixNanos,proto3" json:"refused_end_unix_nanos,omitempty"`
 	// From format 4, the digest of the external ID that the new user had at the reuse, if the former user had another.
-	UserIdDigest []byte `protobuf:"bytes,12,opt,name=user_id_digest,json=userIdDigest,proto3" json:"user_id_digest,omitempty"`
-	// From format 6: when the former entry was deleted, its person had another user.
-	HadOtherUser  bool `protobuf:"varint,13,opt,name=had_other_user,json=hadOtherUser,proto3" json:"had_other_user,omitempty"`
+	UserIdDigest  []byte `protobuf:"bytes,12,opt,name=user_id_digest,json=userIdDigest,proto3" json:"user_id_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1441,13 +1439,6 @@ func (x *StoredSubjectHistory) GetUserIdDigest() []byte {
 		return x.UserIdDigest
 	}
 	return nil
-}
-
-func (x *StoredSubjectHistory) GetHadOtherUser() bool {
-	if x != nil {
-		return x.HadOtherUser
-	}
-	return false
 }
 
 // StoredEntryHistory has what later writes to a directory entry are judged by, from format 4.
@@ -3627,7 +3618,7 @@ const file_grantd_wire_v1_state_proto_rawDesc = "" +
 	"\vprovisioner\x18\x02 \x01(\tR\vprovisioner\x12\x1a\n" +
 	"\bmigrated\x18\x03 \x01(\bR\bmigrated\x12%\n" +
 	"\x0einactive_count\x18\x04 \x01(\rR\rinactiveCount\x12%\n" +
-	"\x0edormant_groups\x18\x05 \x03(\tR\rdormantGroups\"\x85\x04\n" +
+	"\x0edormant_groups\x18\x05 \x03(\tR\rdormantGroups\"\xdf\x03\n" +
 	"\x14StoredSubjectHistory\x12&\n" +
 	"\x0fformer_entry_id\x18\x01 \x01(\tR\rformerEntryId\x12!\n" +
 	"\freused_index\x18\x02 \x01(\x04R\vreusedIndex\x12*\n" +
@@ -3639,8 +3630,7 @@ const file_grantd_wire_v1_state_proto_rawDesc = "" +
 	"\x18refused_start_unix_nanos\x18\n" +
 	" \x01(\x10R\x15refusedStartUnixNanos\x123\n" +
 	"\x16refused_end_unix_nanos\x18\v \x01(\x10R\x13refusedEndUnixNanos\x12$\n" +
-	"\x0euser_id_digest\x18\f \x01(\fR\fuserIdDigest\x12$\n" +
-	"\x0ehad_other_user\x18\r \x01(\bR\fhadOtherUser\"\x88\x05\n" +
+	"\x0euser_id_digest\x18\f \x01(\fR\fuserIdDigest\"\x88\x05\n" +
 	"\x12StoredEntryHistory\x12F\n" +
 	"\bremovals\x18\x01 \x03(\v2*.grantd.wire.v1.StoredEntryHistory.RemovalR\bremovals\x12#\n" +
 	"\rdropped_index\x18\x02 \x01(\x04R\fdroppedIndex\x124\n" +

@@ -1349,16 +1349,6 @@ func (m *StoredSubjectHistory) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.HadOtherUser {
-		i--
-		if m.HadOtherUser {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x68
-	}
 	if len(m.UserIdDigest) > 0 {
 		i -= len(m.UserIdDigest)
 		copy(dAtA[i:], m.UserIdDigest)
@@ -3812,9 +3802,6 @@ func (m *StoredSubjectHistory) SizeVT() (n int) {
 	l = len(m.UserIdDigest)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.HadOtherUser {
-		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7989,26 +7976,6 @@ func (m *StoredSubjectHistory) UnmarshalVT(dAtA []byte) error {
 				m.UserIdDigest = []byte{}
 			}
 			iNdEx = postIndex
-		case 13:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HadOtherUser", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.HadOtherUser = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -67,9 +67,6 @@ func (w DirectoryWriter) recordDeletion(user *pb.DirectoryEntry) {
 	if t.HasRule(migration.UsersShareExternalIDs) {
 		history := t.GetSubjectHistory(user.Target)
 		history.FormerExternalId = user.ExternalId
-		if people := t.GetPersonTable(); t.HasRule(migration.CorrectedExternalIDsSeparate) {
-			history.HadOtherUser = len(people.ListUsers(people.FindPerson(user.Target))) > 0
-		}
 		t.putValue(newProvisioningKey(infixSubjectHistory, user.Target), history)
 	}
 	w.RecordSuspendedUser(user.ExternalId, user.Target)

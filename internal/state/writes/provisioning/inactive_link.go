@@ -33,8 +33,7 @@ func (p *userPlan) planInactiveLinks(e *execution.Context) {
 
 // listJoinedLinks returns the linked subjects that p.person gains with the subject of p.user, unless it has another active user.
 func (p *userPlan) listJoinedLinks(e *execution.Context) (names personNames) {
-	people := append([]*pb.Person{p.person}, p.joinedPeople...)
-	if slices.ContainsFunc(people, func(person *pb.Person) bool { return hasOtherActiveUser(e, person, p.user) }) {
+	if hasOtherActiveUser(e, p.person, p.user) || p.joinsActiveUser(e) {
 		return nil
 	}
 	for _, holder := range append([]*pb.Person{p.subjectHolder}, p.spellingHolders...) {

@@ -22,13 +22,15 @@ func TestActiveEntryThatPassesToAnotherPersonOffboardsItsLinks(t *testing.T) {
 }
 
 func TestSecondUserUnderASuspendedNameSuspendsItsPerson(t *testing.T) {
-	runInFormats5And6(t, func(f *statetest.Fixture, isFormat6 bool) {
-		putActiveUser(f, "u", oktaID, "ann", 0)
-		f.IssueGrant("ann", time.Hour)
-		f.ExpectWrite("admin", f.NewSuspension("ann-admin"), statetest.Succeeded)
-		putActiveUser(f, "v", oktaID, "ann-admin", 0)
-		expectAccess(f, "ann", !isFormat6)
-	})
+	for _, names := range [][2]string{{"ann-admin", "ann-admin"}, {"ann-admin", "Ann-Admin"}, {"Ann-Admin", "ann-admin"}} {
+		runInFormats5And6(t, func(f *statetest.Fixture, isFormat6 bool) {
+			putActiveUser(f, "u", oktaID, "ann", 0)
+			f.IssueGrant("ann", time.Hour)
+			f.ExpectWrite("admin", f.NewSuspension(names[0]), statetest.Succeeded)
+			putActiveUser(f, "v", oktaID, names[1], 0)
+			expectAccess(f, "ann", !isFormat6)
+		})
+	}
 }
 
 func TestUpgradeDoesNotTakeARenameForAnOffboarding(t *testing.T) {

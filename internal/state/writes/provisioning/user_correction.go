@@ -1,7 +1,7 @@
 package provisioning
 
 import (
-	"maps"
+	"cmp"
 	"slices"
 
 	pb "polaris.example/grantd/api/grantdv1"
@@ -28,14 +28,16 @@ func (p *userPlan) listSeparatedSubjects(e *execution.Context) []string {
 	}
 	var own, others []string
 	for _, subject := range p.person.DirectorySubjects {
-		user := getUser(e, subject)
-		if user.EntryId == p.user.EntryId || user.Revision == 0 && e.GetSubjectHistory(subject).FormerEntryId == p.user.EntryId {
+		switch entryID := cmp.Or(getUser(e, subject).EntryId, e.GetSubjectHistory(subject).FormerEntryId); {
+		case entryID == p.user.EntryId:
 			own = append(own, subject)
-		} else {
+		case slices.ContainsFunc(users, func(user *pb.DirectoryEntry) bool { return user.EntryId == entryID }):
 			others = append(others, subject)
+		default:
+			return nil // A provider can rename a user by a creation and a deletion, so a deleted user may be an earlier account of either.
 		}
 	}
-	if len(others) == 0 || len(users) < 2 && !areOfConcurrentUsers(e, others, formerKey) {
+	if len(others) == 0 {
 		return nil
 	}
 	links := people.ListLinks(p.person)
@@ -51,16 +53,21 @@ func (p *userPlan) listSeparatedSubjects(e *execution.Context) []string {
 	return others
 }
 
-// areOfConcurrentUsers reports whether each of subjects is from a user with externalIDKey that was deleted while its person had another.
-// Any other deleted user is an earlier account of the same holder.
-func areOfConcurrentUsers(e *execution.Context, subjects []string, externalIDKey string) bool {
-	isConcurrent := map[string]bool{}
-	for _, subject := range subjects {
-		history := e.GetSubjectHistory(subject)
-		isConcurrent[history.FormerEntryId] = isConcurrent[history.FormerEntryId] ||
-			history.HadOtherUser && entity.GetExternalIDKey(history.FormerExternalId, subject) == externalIDKey
+// listSeparatedLinks returns the linked subjects of each part of p.person that the separation leaves without an active user.
+// Until then, an active user of the other part has kept them from being offboarded.
+func (p *userPlan) listSeparatedLinks(e *execution.Context) (names personNames) {
+	if len(p.separatedSubjects) == 0 {
+		return nil
 	}
-	return !slices.Contains(slices.Collect(maps.Values(isConcurrent)), false)
+	others, own := splitPerson(e, p.person, p.separatedSubjects)
+	isOtherActive := hasOtherActiveUser(e, others, p.user)
+	if !isOtherActive && p.user.Active {
+		return listNames(e, others.LinkedSubjects)
+	}
+	if isOtherActive && !p.user.Active && !p.joinsActiveUser(e) {
+		return listNames(e, own.LinkedSubjects)
+	}
+	return nil
 }
 
 // followLinks returns the subjects of person that are among subjects, or that a chain of links connects to one of them.

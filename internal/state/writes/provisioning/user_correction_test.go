@@ -188,26 +188,46 @@ func TestLinksOutlastARenameAndAnEarlierCorrection(t *testing.T) {
 	}
 }
 
-// A user that was created after the deletion of the other is the same person's new account.
-func TestCorrectedExternalIDSeparatesADeletedUserThatExistedBesideIt(t *testing.T) {
-	for _, isCreatedFirst := range []bool{false, true} {
+// A provider can rename a user by a deletion and a creation, in either order, so a deleted user may be an earlier account.
+func TestCorrectedExternalIDKeepsADeletedUserAndItsLinks(t *testing.T) {
+	// In each order, "d" deletes the first user, "v" creates its new account, and "w" creates a stranger with the same external ID.
+	for _, order := range []string{"vd", "dv", "vdw", "wvd"} {
 		f := statetest.NewFixture(t)
 		putActiveUser(f, "u", "100001", "ann", 0)
-		if isCreatedFirst {
-			putActiveUser(f, "v", "100001", "bob", 0)
+		f.RunWrite("admin", `link_subject {subject: "ann" other_subject: "ann-key"}`)
+		for _, step := range order {
+			map[rune]func(){
+				'd': func() { f.RunWrite("admin", deletionFormat, "u") },
+				'v': func() { putActiveUser(f, "v", "100001", "anne", 0) },
+				'w': func() { putActiveUser(f, "w", "100001", "bob", 0) },
+			}[step]()
 		}
-		f.RunWrite("admin", deletionFormat, "u")
-		if !isCreatedFirst {
-			putActiveUser(f, "v", "100001", "bob", 0)
-		}
-		putActiveUser(f, "v", "100002", "bob", 1)
-		f.IssueGrant("bob", time.Hour)
+		putActiveUser(f, "v", "100002", "anne", 1)
+		testutil.RequireEqual(t, "the person of the certificate after "+order, getPerson(f, "ann-key").PersonId, getPerson(f, "anne").PersonId)
+		f.IssueGrant("anne", time.Hour)
 		f.ExpectWrite("admin", f.NewSuspension("ann"), statetest.Succeeded)
-		expectAccess(f, "bob", isCreatedFirst)
-		if isCreatedFirst {
-			putActiveUser(f, "w", "100001", "anne", 0)
-			testutil.RequireEqual(t, "the person of the deleted user's ID", getPerson(f, "anne").PersonId, getPerson(f, "ann").PersonId)
+		expectAccess(f, "anne", false)
+	}
+}
+
+func TestCorrectedExternalIDOffboardsTheLinksOfAnInactiveUser(t *testing.T) {
+	const userFormat = `put_directory_entry {entry {kind: USER entry_id: "u" external_id: %q name: "ann" target: "ann" revision: 1}}`
+	for _, isOwnCorrection := range []bool{false, true} {
+		f := statetest.NewFixture(t)
+		putActiveUser(f, "u", "100001", "ann", 0)
+		putActiveUser(f, "v", "100001", "bob", 0)
+		for _, name := range []string{"ann", "bob"} {
+			f.RunWrite("admin", `link_subject {subject: %q other_subject: "%[1]s-key"}`, name)
+			f.IssueGrant(name+"-key", time.Hour)
 		}
+		if isOwnCorrection {
+			f.RunWrite("admin", userFormat, "100002")
+		} else {
+			f.RunWrite("admin", userFormat, "100001")
+			putActiveUser(f, "v", "100002", "bob", 1)
+		}
+		expectAccess(f, "ann-key", false)
+		expectAccess(f, "bob-key", true)
 	}
 }
 

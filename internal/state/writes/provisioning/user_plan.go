@@ -82,6 +82,7 @@ func (p *userPlan) planPerson(e *execution.Context) {
 		p.offboardedNames = listOffboardedLinks(e, p.previous)
 	}
 	if e.HasRule(migration.ChangesOfPersonOffboardLinks) {
+		p.offboardedNames = append(p.offboardedNames, p.listSeparatedLinks(e)...)
 		p.planInactiveLinks(e)
 	}
 }
@@ -116,13 +117,19 @@ func (p *userPlan) planMerges(e *execution.Context) {
 	}
 }
 
-// joinsSuspendedName reports whether p.person gains a subject that an admin has suspended, and that no user or stored person has had.
+// joinsSuspendedName reports whether p.person gains a subject that an admin has suspended in any letter case,
+// and that no user or stored person has had.
 func (p *userPlan) joinsSuspendedName(e *execution.Context) bool {
 	// During a quarantine, a replay repeats the lost suspensions and users, but not the reinstatements between them.
 	return e.HasRule(migration.PeopleAreFoundByEveryKey) && !e.Summary.Access.IsQuarantined() &&
 		p.changesName && !p.isReuse && !p.changesPerson && p.uncertainty == noUncertainty &&
 		p.subjectHolder.PersonId == "" && len(p.subjectHolder.DirectorySubjects) == 0 &&
-		e.IsSuspendedByAdmin(p.user.Target, e.Caller.GetSubject())
+		hasAdminSuspension(e, append(findCaseVariants(e, p.user).subjects, p.user.Target), e.Caller.GetSubject())
+}
+
+// joinsActiveUser reports whether one of p.joinedPeople has a confirmed, active user.
+func (p *userPlan) joinsActiveUser(e *execution.Context) bool {
+	return slices.ContainsFunc(p.joinedPeople, func(person *pb.Person) bool { return hasOtherActiveUser(e, person, p.user) })
 }
 
 // changesKey reports whether the user gets a subject or an external ID by which another person can be found.
