@@ -69,7 +69,9 @@ func (t RequestTable) RestoreDependency(shards DependencyShards, q entity.Reques
 	needsTarget := func(path model.Path) bool {
 		return path.ExpiresAt > t.view.Summary.Floor && slices.ContainsFunc(path.Memberships, isTarget)
 	}
-	isApproverOnTarget := func(stored *wire.StoredApproval) bool { return needsTarget(t.getPath("", stored.PathKeys, math.MaxUint64)) }
+	isApproverOnTarget := func(stored *wire.StoredApproval) bool {
+		return needsTarget(t.getPath("", stored.PathKeys, math.MaxUint64))
+	}
 	if needsTarget(t.getStoredPath(q, math.MaxUint64)) || slices.ContainsFunc(q.Stored.Approvals, isApproverOnTarget) {
 		hash := target.computeHash()
 		t.view.loadShard(shards, hash)
