@@ -195,7 +195,7 @@ func (c *checker) visitOutrankingGrants(check *Check, visit func(*grant, pb.Reas
 	}
 	c.visitMatchingGrants(check, func(g *grant) {
 		reason := g.getReasonByTime(check.Earliest, check.Latest)
-		if g.id != "" && check.Latest < g.expiresAt+retention && getPrecedence(reason) > getPrecedence(check.Reason) {
+		if g.id != "" && check.Latest < c.getRetentionEnd(g) && getPrecedence(reason) > getPrecedence(check.Reason) {
 			visit(g, reason)
 		}
 	})

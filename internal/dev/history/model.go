@@ -16,7 +16,7 @@ const (
 	never = uint64(math.MaxUint64)
 	// unknownTime stands for an end of validity that depends on an unobserved floor.
 	unknownTime = Time(math.MinInt64)
-	// retention is how far the floor must be past a grant's expiry for the grant to be forgotten.
+	// retention is how far the floor must be past a grant's expiry or revocation for the grant to be forgotten.
 	retention = Time(time.Hour)
 	// maxDelegationDepth bounds a walk to the root, even if wrong results form a cycle.
 	maxDelegationDepth = 32

@@ -133,6 +133,18 @@ func TestVerifyTime(t *testing.T) {
 			s.now += retention
 			s.addCheck("alice", "docs", noGrant, nil)
 		}},
+		{"forgotten an hour after its revocation", legal, func(s *scenario, g *pb.Grant) {
+			s.addRevoke(g)
+			s.now += retention
+			s.addCheck("alice", "docs", noGrant, nil)
+			s.addRead(g).Grant = nil
+		}},
+		{"forgotten within an hour of its revocation", WrongReason, func(s *scenario, g *pb.Grant) {
+			s.now += 30 * second
+			s.addRevoke(g)
+			s.now += retention - second
+			s.addCheck("alice", "docs", noGrant, nil)
+		}},
 		{"forgotten too late", WrongReason, func(s *scenario, g *pb.Grant) {
 			s.now += 2 * retention
 			s.addGrant("bob", "docs")

@@ -291,7 +291,17 @@ func (c *checker) verifyDelegation(op *operation, parent *grant) {
 
 // isRetained reports whether g certainly exists during the whole call.
 func (c *checker) isRetained(g *grant, call Call) bool {
-	return g.creation.effect.last <= c.frontier.getBefore(call.Start).index && call.End+c.clockError < g.expiresAt+retention
+	return g.creation.effect.last <= c.frontier.getBefore(call.Start).index && call.End+c.clockError < c.getRetentionEnd(g)
+}
+
+// getRetentionEnd returns the earliest time at which g can be forgotten, after its expiry or its revocation.
+func (c *checker) getRetentionEnd(g *grant) Time {
+	if g.revoked.first != never {
+		if floor := c.getKnownFloor(g.revoked.first); floor != unknownTime {
+			return min(g.expiresAt, floor) + retention
+		}
+	}
+	return g.expiresAt + retention
 }
 
 // isActiveThroughout reports whether g is unrevoked and valid under every decision interval possible during the call.
