@@ -217,3 +217,17 @@ func TestRevokeByHandIsRememberedAfterTheEndOfItsItem(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	testutil.RequireEqual(t, "the marker exists", strings.Contains(page.String(), "marker x revoked "), true)
 }
+
+func TestAcceptanceOfReusedNamesCoversOnlyThoseThatARunReports(t *testing.T) {
+	f := newApplyFixture(t)
+	f.putDirectoryEntry(pb.DirectoryEntry_USER, "first", "user:alice", 0)
+	f.applyFile(leaverFile, "")
+	f.deprovisionUser("first", true)
+	f.putDirectoryEntry(pb.DirectoryEntry_USER, "first", "user:alice", 2)
+	f.expectCommand(0, leaverFile, "apply - --accept-reused-names", "grantd person confirm")
+	f.runCommands("person confirm user:alice --new-hire")
+	f.expectCommand(2, leaverFile, "apply -", "--accept-reused-names")
+	testutil.RequireEqual(t, "rights of the new hire", f.countRights(), 0)
+	f.expectCommand(0, leaverFile, "apply - --accept-reused-names")
+	testutil.RequireEqual(t, "rights after the admin's decision", f.countRights(), 5)
+}

@@ -104,6 +104,18 @@ func TestTaintedDenyRuleCanBeReplacedAndDestroyed(t *testing.T) {
 	testutil.RequireEqual(t, "existence after the destroy", strings.Contains(w.runCommand("deny-rule list"), "first"), false)
 }
 
+func TestPlanFailsBeforeTheNameOfATaintedDenyRulePassesToAnotherResource(t *testing.T) {
+	w := newServerWorkspace(t)
+	const format = `resource "grantd_deny_rule" "r" {; name = %q; resource = "a"; actions = ["read"]; ttl = "1d";};`
+	w.writeResources(format, "first")
+	w.applyConfiguration()
+	w.runTofu(0, "taint grantd_deny_rule.r")
+	// depends_on puts the refresh of the tainted resource before the plan of the new one.
+	w.writeResources(format+`resource "grantd_deny_rule" "next" {; name = "first"; resource = "a"; actions = ["read"]; ttl = "1d";`+
+		`depends_on = [grantd_deny_rule.r];};`, "second")
+	w.runTofu(exitError, "plan", "already exists")
+}
+
 func TestChangedKeyGivesNothingToTheNextUserOfASubject(t *testing.T) {
 	w := newServerWorkspace(t)
 	const format = `resource "grantd_grant" "g" {; subject = %q; resource = %q; actions = ["read"]; ttl = "1d";};`

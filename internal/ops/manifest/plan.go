@@ -76,6 +76,8 @@ type Plan struct {
 	skipsLock bool
 	// supportsFence is false if the cluster's format is known to lack Write.Fence.
 	supportsFence bool
+	// reportedReuses has the subjects whose reuse Withheld names.
+	reportedReuses map[string]bool
 }
 
 type planner struct {
@@ -103,7 +105,8 @@ type planner struct {
 
 func newPlanner(state *State, items []Item, options Options) *planner {
 	p := &planner{
-		Plan: &Plan{Changes: []*Change{}, AcceptedReuses: map[string]uint64{}}, Options: options, state: state,
+		Plan:    &Plan{Changes: []*Change{}, AcceptedReuses: map[string]uint64{}, reportedReuses: map[string]bool{}},
+		Options: options, state: state,
 		itemsByKey: map[string][]Item{}, markers: map[string]string{}, withheldRecordIDs: map[string]bool{},
 	}
 	for _, item := range items {
@@ -120,7 +123,7 @@ func newPlanner(state *State, items []Item, options Options) *planner {
 // NewPlan compares items with state. It changes neither.
 func NewPlan(state *State, items []Item, options Options) (*Plan, error) {
 	p := newPlanner(state, items, options)
-	p.acceptReuses()
+	p.acceptReuses(items)
 	for _, key := range slices.Sorted(maps.Keys(p.itemsByKey)) {
 		p.planKey(p.itemsByKey[key], state.recordsByKey[key])
 	}

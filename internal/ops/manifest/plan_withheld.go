@@ -55,10 +55,17 @@ func omitWithheldSubjects(p *planner, item Item, subjects, presentSubjects []str
 }
 
 // acceptReuses decides which of the reused subjects the configuration means the present user of.
-func (p *planner) acceptReuses() {
+// AcceptReusedNames covers only those that a plan without it reports, because the admin has seen no others.
+func (p *planner) acceptReuses(items []Item) {
+	var isReported map[string]bool
+	if options := p.Options; options.AcceptReusedNames {
+		options.AcceptReusedNames = false
+		plan, _ := NewPlan(p.state, items, options) // p reports the same errors.
+		isReported = plan.reportedReuses
+	}
 	for subject, index := range p.state.reuseIndexesBySubject {
 		key, value := p.getReuseKey(subject), strconv.FormatUint(index, 10)
-		if p.AcceptReusedNames || p.Options.AcceptedReuses[subject] == index || p.state.ownersByKey[key] == value {
+		if isReported[subject] || p.Options.AcceptedReuses[subject] == index || p.state.ownersByKey[key] == value {
 			p.Plan.AcceptedReuses[subject], p.markers[key] = index, value
 		}
 	}
@@ -70,6 +77,7 @@ func (p *planner) withholdFromSubject(item Item, name, subject string) (isWithhe
 	case p.state.unconfirmedSubjects[model.LowercaseASCII(subject)]:
 		p.Warnings = append(p.Warnings, formatOmission(item, name, unconfirmedCause))
 	case p.state.reuseIndexesBySubject[subject] != p.Plan.AcceptedReuses[subject]:
+		p.reportedReuses[subject] = true
 		advice := "give --accept-reused-names"
 		if p.Owner == "" {
 			advice = fmt.Sprintf("set accepted_reuses = { %q = %d }", subject, p.state.reuseIndexesBySubject[subject])

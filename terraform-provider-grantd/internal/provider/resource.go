@@ -206,12 +206,16 @@ func (r *itemResource) ModifyPlan(ctx context.Context, request resource.ModifyPl
 		return
 	}
 	if !declaration.IsFullyKnown() {
-		if r.kind == manifest.DenyRule && copyAttributes(declaration)["name"].IsKnown() && r.client != nil {
+		switch {
+		case r.kind != manifest.DenyRule || r.client == nil:
+		case copyAttributes(declaration)["name"].IsKnown():
 			c, _ := r.compareItem(ctx, declaration, prior, memory) // The apply reports any other error, once all values are known.
 			r.reportError(&response.Diagnostics, "plan", r.checkRuleName(c, &response.Diagnostics))
-		} else if r.kind == manifest.DenyRule && !prior.IsNull() && r.client != nil { // The unknown name can be another.
+		case !prior.IsNull(): // The unknown name can be another.
 			rule, err := r.decodeItem(prior)
 			r.reportError(&response.Diagnostics, "plan", cmp.Or(err, r.ruleNames.releaseName(rule)))
+		default:
+			r.reportError(&response.Diagnostics, "plan", r.ruleNames.addCreation(nil))
 		}
 		return
 	}

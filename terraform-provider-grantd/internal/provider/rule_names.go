@@ -1,6 +1,7 @@
 package provider
 
 import (
+	"cmp"
 	"fmt"
 	"sync"
 
@@ -27,6 +28,9 @@ const (
 type ruleNameTracker struct {
 	mutex     sync.Mutex
 	usesByKey map[string]ruleNameUse
+	// creationCount counts the plans without a prior state. claimedRule is that of the one whose name is in use, if any.
+	creationCount int
+	claimedRule   *manifest.Item
 }
 
 // addUse returns the earlier uses of key.
@@ -48,6 +52,18 @@ func (t *ruleNameTracker) claimName(rule manifest.Item) error {
 	return nil
 }
 
+// addCreation takes a plan without a prior state, and its rule if that has a name in use. Such a plan must be the only one,
+// because Terraform does not say which of several is the tainted resource, whose name could so pass to another.
+func (t *ruleNameTracker) addCreation(claimedRule *manifest.Item) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.creationCount++
+	if t.claimedRule = cmp.Or(t.claimedRule, claimedRule); t.claimedRule != nil && t.creationCount > 1 {
+		return newRuleExistsError(*t.claimedRule)
+	}
+	return nil
+}
+
 func (t *ruleNameTracker) releaseName(rule manifest.Item) error {
 	if t.addUse(rule.GetKey(), nameReleased)&nameClaimed != 0 {
 		return newRuleExistsError(rule)
@@ -57,7 +73,8 @@ func (t *ruleNameTracker) releaseName(rule manifest.Item) error {
 
 func newRuleExistsError(rule manifest.Item) error {
 	return fmt.Errorf("%w, or add a moved block if another resource has it. With for_each instead of count, no rule moves. "+
-		"A tainted rule needs a plan with a refresh, and without create_before_destroy", newExistsError(rule, manifest.Record{}))
+		"A tainted rule needs untaint, or a plan with a refresh, without create_before_destroy and without another new rule",
+		newExistsError(rule, manifest.Record{}))
 }
 
 // checkRuleName takes the comparison of any kind of item. It fails if a new or renamed deny rule has a name that is in use.
@@ -72,9 +89,9 @@ func (r *itemResource) checkRuleName(c comparison, diagnostics *diag.Diagnostics
 	case hasPrior:
 		return r.ruleNames.releaseName(c.prior)
 	case !isInUse:
-		return nil
+		return r.ruleNames.addCreation(nil)
 	}
-	err := r.ruleNames.claimName(c.item)
+	err := cmp.Or(r.ruleNames.claimName(c.item), r.ruleNames.addCreation(&c.item))
 	if err == nil {
 		diagnostics.AddWarning("The plan creates "+c.item.GetKey()+", which exists",
 			"If this resource is tainted, the rule denies nothing between its destruction and its creation. "+
