@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/ops/manifest"
 )
@@ -91,4 +92,22 @@ func TestDeclaredGroupBelongsToTheTenantOfTheSameFile(t *testing.T) {
 	f.applyFile(fmt.Sprintf(format, "2h")+"groups: [{name: acme.a}, {name: acme.b}]", "")
 	groups := strings.ToLower(strings.ReplaceAll(f.expectCommand(0, "", "group list --json"), "_", ""))
 	testutil.RequireEqual(t, "groups of the tenant", strings.Count(groups, `"belongstotenant":true`), 2)
+}
+
+func TestApplyReportsAnEntitlementWhoseAuthorHasLeft(t *testing.T) {
+	for _, commandLine := range []string{"role remove author issuer", "role remove author issuer --scope a", "suspend-subject author"} {
+		t.Run(commandLine, func(t *testing.T) {
+			f, content := newApplyFixture(t), fmt.Sprintf(authorityFormat, "read")
+			f.runCommands("role add author issuer --scope a --scope b --max-ttl 1d")
+			definition := &pb.Entitlement{Name: "e", Resource: "a", Actions: []string{"read"}, Requesters: &pb.Principals{Subjects: []string{"u0"}}}
+			_, err := f.connectAs("author").CreateEntitlement(t.Context(), &pb.CreateEntitlementRequest{Entitlement: definition, GrantsAtOnce: true})
+			testutil.RequireNoError(t, err)
+			f.applyFile(content, "", "= entitlement e")
+			f.runCommands(commandLine)
+			f.expectCommand(2, content, "apply -", `entitlement e refuses all requests, because its author "author"`)
+			f.applyFile(content, "--restore-revoked", "-/+ entitlement e")
+			f.requestAccess("u0")
+			f.runCommands("check u0 read a")
+		})
+	}
 }

@@ -42,7 +42,9 @@ func (p *planner) planNamedItem(item Item, records []Record) {
 		change = p.addCreation(item)
 	} else {
 		differences := p.compareNamedItem(item, records[0])
-		if entitlement, _ := present.(*pb.Entitlement); len(differences) == 0 && p.findRecreatedGroup(entitlement) == "" {
+		entitlement, _ := present.(*pb.Entitlement)
+		reportDepartedAuthor(p, item, entitlement)
+		if len(differences) == 0 && p.findRecreatedGroup(entitlement) == "" && !revivesEntitlement(p, entitlement) {
 			return
 		}
 		// An admin may have given that role to another user of the subject, with other scopes.
