@@ -38,3 +38,18 @@ The guarantees are weaker in one place: the undoing of a step back counts only o
 | The console's "(for you)" replaces a badge. | As strict: both the note and the absence of the badge are required. |
 | The removed expected failures | Each has an ordinary test with its assertion. That of a restore uses a real backup, and that of a polled session a fake `Explain`, whose answer another test requires of the real one. |
 | Token revocations, past lookups, `accepted_reuses` and the scheduled deny rule | As strict or stricter. The removed assertions described the bugs. |
+
+## Later changes
+
+A second reviewing model, which wrote none of them, read every change to an existing test or checker from 9ffa66f8 to dacd9fe2. It ran only the tests of the history checker.
+
+| Change | Verdict |
+|---|---|
+| The history checker [forgets a grant an hour after its revocation](../bugs/checker-keeps-revoked-grants.md). | Right for an acknowledged revoke: the manual of 0.5.0 has the same hour. **Weaker** from an hour after a revoke with an unknown outcome. A product then passed that allows after it has answered `REVOKED`, or that loses a grant which has just allowed a check. |
+| A corrected `externalId` no longer separates a deleted user. | Weaker: a product passes that keeps two people joined, as the present one does. Stands, because the former assertion [required a wrong allow](../bugs/correction-separates-own-certificate.md). |
+| The announcements in the tests of `earlycommit` have an index. | As strict. Without it, the test of a pair commit would pass for the wrong reason. A new mutant covers an append before the commit index. |
+| `TestHistoryShowsTheEndByCascade` waits for the pause of the reclamation. | As strict: it requires the same gap, and the same repair. |
+| A third of the replays in the test of determinism pause the reclamation. | Stricter: paused and unpaused replays must equal the same kind of recorded history. |
+| `interruptedWriter` finds a removal inside an atomic write. | As strict: the run must still fail. |
+| The expected failure of a killed `apply` that returns a role | As strict. The former kill was between two writes that are now one log entry, and the ordinary test kills after each of five batches. |
+| More letter cases of a suspended name, more histories of an approver, and an earlier deployment directory | Stricter |
