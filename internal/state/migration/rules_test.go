@@ -13,6 +13,7 @@ import (
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/statetest"
+	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -54,6 +55,24 @@ var ruleExamples = []struct {
 	observe               func(f *statetest.Fixture) string
 	withoutRule, withRule string
 }{
+	{migration.ExpiredShapesAreExempt, func(f *statetest.Fixture) string {
+		parent := f.IssueGrant("alice", time.Hour)
+		newDelegation := func(depth, ttlSeconds int) *pb.Write {
+			return f.ParseWrite(`delegate {parent_grant_id: %q subject: "bob" resource: "docs/*%s" actions: "read" ttl {seconds: %d}}`,
+				parent.GrantId, strings.Repeat("/x", depth), ttlSeconds)
+		}
+		// The first shape has more grants than it can list.
+		for range 17 {
+			f.ExpectWrite("alice", newDelegation(0, 60), statetest.Succeeded)
+		}
+		for depth := 1; depth < tables.MaxShapeCountPerIssuer; depth++ {
+			f.ExpectWrite("alice", newDelegation(depth, 1800), statetest.Succeeded)
+		}
+		f.AdvanceTime(59 * time.Second)
+		f.ExpectWrite("alice", newDelegation(tables.MaxShapeCountPerIssuer, 60), apierror.LimitExceeded)
+		f.AdvanceTime(10 * time.Minute) // A bucket is wider than a minute.
+		return getReason(f, statetest.NewCaller("alice"), newDelegation(tables.MaxShapeCountPerIssuer, 60))
+	}, apierror.LimitExceeded, statetest.Succeeded},
 	{migration.StoredDeniedActionsAreAccepted, func(f *statetest.Fixture) string {
 		const rule = `put_deny_rule {name: "freeze" resource: "db" actions: "deploy" ttl {seconds: 3600}}`
 		f.RunWrite("admin", rule)

@@ -31,7 +31,7 @@ const (
 	MaxEndedShapeCountPerIssuer = 2 * MaxShapeCountPerIssuer
 )
 
-// maxRecordedGrantCount bounds the IDs that one shape stores. A shape with more live grants counts until the purge of the last.
+// maxRecordedGrantCount bounds the IDs that one shape stores. A shape with more live grants counts until their expiry or their purge.
 const maxRecordedGrantCount = 16
 
 func newShapesKey(l keyspace.Listing) []byte { return append([]byte{keyspace.PrefixShapes}, l[1:]...) }
@@ -90,11 +90,20 @@ func (t GrantTable) countExemptShapes(stored *wire.StoredShapes) (count int) {
 // countEndedShapes counts the shapes that isIncluded accepts and that are known to have no live grant.
 func (t GrantTable) countEndedShapes(stored *wire.StoredShapes, isIncluded func(*wire.StoredShapes_Shape) bool) (count int) {
 	for _, shape := range stored.Shapes {
-		if len(shape.GrantKeys) > 0 && isIncluded(shape) && !slices.ContainsFunc(shape.GrantKeys, t.isLiveKey) {
+		if isIncluded(shape) && t.hasShapeEnded(shape) {
 			count++
 		}
 	}
 	return count
+}
+
+// hasShapeEnded judges a shape without a list of its grants by its bucket, which bounds their expiries.
+func (t GrantTable) hasShapeEnded(shape *wire.StoredShapes_Shape) bool {
+	if len(shape.GrantKeys) == 0 {
+		return t.view.HasRule(migration.ExpiredShapesAreExempt) &&
+			keyspace.Bucket(shape.Bucket) <= keyspace.GetLastEndedBucket(t.view.Summary.Floor)
+	}
+	return !slices.ContainsFunc(shape.GrantKeys, t.isLiveKey)
 }
 
 // isLiveKey reports whether the grant with the ID in key is neither revoked nor expired.
