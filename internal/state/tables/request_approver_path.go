@@ -30,9 +30,18 @@ func (t RequestTable) DropApproverDependencies(shards DependencyShards, q entity
 }
 
 // MoveApprovals gives the present path of its approver, in memory, to each approval of q whose stored path has ended without a gap.
-func (t RequestTable) MoveApprovals(shards DependencyShards, q entity.Request) (hasMoved bool) {
+// It accompanies the removal of target, which has revoked removedIDs unless target is a group.
+func (t RequestTable) MoveApprovals(
+	shards DependencyShards, q entity.Request, target DependencyTarget, removedIDs []model.ID,
+) (hasMoved bool) {
 	if !t.view.HasRule(migration.ApprovalsFollowTheirApprovers) {
 		return false
+	}
+	// An earlier write of the same log entry may have left a gap.
+	hasEndedEarlier := func(key []byte) bool {
+		membership, _ := t.view.Grants.FindMembership(entity.ParseOptionalID(key))
+		endsWithGroup := target.Member == "" && membership.Subject == model.GetGroupKey(target.Group) && membership.RevokedIndex == 0
+		return t.view.Grants.GetRevokedIndex(membership.ID) != 0 && !endsWithGroup && !slices.Contains(removedIDs, membership.ID)
 	}
 	for _, approval := range q.Approvals {
 		stored := findStoredApproval(q, approval)
@@ -40,7 +49,8 @@ func (t RequestTable) MoveApprovals(shards DependencyShards, q entity.Request) (
 			return t.getPath(approval.StoredGroup, stored.PathKeys, logIndex).ExpiresAt > t.view.Summary.Floor
 		}
 		if approval.StoredGroup == "" || stored == nil || isValidBefore(math.MaxUint64) ||
-			!isValidBefore(t.view.Summary.Index) && t.hasApproverLeftGroup(approval, stored) {
+			(!isValidBefore(t.view.Summary.Index) || slices.ContainsFunc(stored.PathKeys, hasEndedEarlier)) &&
+				t.hasApproverLeftGroup(approval, stored) {
 			continue
 		}
 		if present, isMember := t.view.Groups.FindPathAtFloor(approval.Subject, approval.StoredGroup); isMember {

@@ -55,3 +55,20 @@ func expectWrongDecision(f *statetest.Fixture, subject, resource string, wrongRe
 		return nil
 	})
 }
+
+// No write accompanies an expiry, so the approval stays with the expired membership, and the next removal does not find it.
+func TestKnownIssueChangeOfTeamAfterAnExpiryVoidsAnApproval(t *testing.T) {
+	f := newTwoTeamsFixture(t, migration.LatestFormat, 0)
+	f.RunWrite("admin", membershipFormat, "dba", "bob", 60)
+	f.RunWrite("admin", membershipFormat, "engineers", "carol", 7200)
+	f.RunWrite("admin", `create_entitlement {entitlement {name: "orders" resource: "orders" actions: "read"
+		requesters {subjects: "dave"} approvers {stored_groups: "engineers"} required_approvals: 2}}`)
+	request := f.ExpectWrite("dave", f.NewRequest("orders"), statetest.Succeeded).Request
+	f.ExpectWrite("bob", f.NewApproval(request), statetest.Succeeded)
+	f.RunWrite("admin", membershipFormat, "sre", "bob", 7200)
+	f.AdvanceTime(2 * time.Minute)
+	f.RunWrite("admin", membershipFormat, "engineers", "bob", 7200)
+	f.RunWrite("admin", `remove_member {group: "sre" subject: "bob"}`)
+	f.ExpectWrite("carol", f.NewApproval(request), statetest.Succeeded)
+	expectWrongDecision(f, "dave", "orders", pb.Reason_NO_GRANT)
+}

@@ -62,3 +62,34 @@ func TestPendingRequestFollowsItsRequesterAfterTheRemovalOfAnotherMembership(t *
 	f.RunWrite("admin", leaveFormat, "dba")
 	f.ExpectCheck("alice", "db", pb.Reason_REVOKED)
 }
+
+// In each batch, the first approver changes teams, and a later removal finds the request.
+func TestBatchMovesAnApprovalOnlyWithoutAGap(t *testing.T) {
+	const (
+		leave, revoke = `remove_member {group: "dba" subject: "bob"}`, `revoke_subject {subject: "bob"}`
+		join          = `add_member {group: "sre" subject: "bob" ttl {seconds: 7200}}`
+		deletion      = `delete_group {group: "dba"}`
+		unnesting     = `remove_member {group: "engineers" member_group: "dba"}`
+	)
+	for _, c := range []struct {
+		writes    []string
+		isCounted bool
+	}{
+		{[]string{join, leave, deletion}, true}, {[]string{join, deletion}, true}, {[]string{join, unnesting, leave}, true},
+		{[]string{leave, join, deletion}, false}, {[]string{leave, join, unnesting}, false},
+		{[]string{revoke, join, deletion}, false}, {[]string{unnesting, join, leave}, false}, {[]string{unnesting, join, deletion}, false},
+	} {
+		f, request := newApprovalByTeamMember(t, migration.LatestFormat)
+		f.AdvanceTime(time.Second)
+		var writes []*pb.Write
+		for _, text := range c.writes {
+			writes = append(writes, f.ParseWrite("%s", text))
+		}
+		for _, result := range f.ApplyWrites("admin", writes...) {
+			testutil.RequireEqual(t, "error", result.GetError().GetMessage(), "")
+		}
+		f.ExpectWrite("carol", f.NewApproval(request), statetest.Succeeded)
+		testutil.RequireEqual(t, "access after "+strings.Join(c.writes, ", "),
+			f.DecideCheck("dave", "orders").Reason == pb.Reason_ALLOWED, c.isCounted)
+	}
+}

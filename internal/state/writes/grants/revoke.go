@@ -70,8 +70,9 @@ func RecordRevocation(e *execution.Context, target entity.Grant, reason string) 
 }
 
 // RevokeDependents accompanies the removal of target, and ends the requested access that depends on it and has no other path.
+// removedIDs are the memberships that the removal of a member has revoked.
 // It can use up the positions of the log entry, so the write must not take an ID after it.
-func RevokeDependents(e *execution.Context, target tables.DependencyTarget) {
+func RevokeDependents(e *execution.Context, target tables.DependencyTarget, removedIDs ...model.ID) {
 	if !e.HasRule(migration.RemovedRequestersLoseAccess) {
 		return
 	}
@@ -81,7 +82,7 @@ func RevokeDependents(e *execution.Context, target tables.DependencyTarget) {
 		if !isGrant {
 			if q, isPending := e.Requests.FindUndecidedRequest(id); isPending {
 				e.Requests.RestoreDependency(shards, q, target)
-				hasMovedApproval := e.Requests.MoveApprovals(shards, q)
+				hasMovedApproval := e.Requests.MoveApprovals(shards, q, target, removedIDs)
 				// Without a replacement, the request ends with its stored path.
 				if isReplaced := !e.Requests.IsPathUnaffected(q) && replacePath(e, shards, q); !isReplaced && hasMovedApproval {
 					e.Requests.PutRequest(q)

@@ -191,7 +191,7 @@ func (o removeMemberOperation) ExecuteWrite(e *execution.Context) *apierror.Erro
 		e.Change.Kind = pb.Change_MEMBER_REMOVED
 		e.Change.MembershipIds = entity.MembershipIDKind.FormatIDs(ids...)
 		e.Change.Cascades = true
-		grants.RevokeDependents(e, tables.DependencyTarget{Group: o.Group, Member: entity.GetMember(o)})
+		grants.RevokeDependents(e, tables.DependencyTarget{Group: o.Group, Member: entity.GetMember(o)}, ids...)
 	}
 	// A caller without a role must not be able to store blocks for any number of names.
 	if len(ids) > 0 || e.IsAuthorized(access.ExceedQuota, access.Cluster) {
