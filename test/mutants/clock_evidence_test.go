@@ -130,6 +130,13 @@ var manyClockFaultMutants = []mutant{
 		expectedFailure: `still covers a step`,
 	},
 	{
+		name:            "a returning voter follows baselines whose correction is pending",
+		edits:           []edit{{voterBaselinesFile, "(hasPendingCorrection) > 0", "(hasPendingCorrection) < 0"}},
+		scenario:        "TestReturningVoterEndsNoCoverOfABackwardStep",
+		testPackage:     "protocol/clock",
+		expectedFailure: `does not contain true time`,
+	},
+	{
 		name:            "an isolated voter forgets a step back",
 		edits:           []edit{{backwardStepFile, "isRecent(now) }) < narrowingVoterCount", "isRecent(now) }) < 0"}},
 		scenario:        "TestIsolatedVoterLearnsOfAStepBackThatItsFreezeHasHidden",

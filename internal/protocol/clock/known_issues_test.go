@@ -84,26 +84,55 @@ func TestKnownIssueShortFreezeOfADistantSiteRaisesTheLimitOfTheWidth(t *testing.
 	})
 }
 
-// The witness of the faulty voter is ahead of the others. That voter overstates their step, and they follow its report.
-func TestKnownIssueFastHostClockEnlargesABackwardStep(t *testing.T) {
-	const step = -600 * time.Millisecond
+// While a voter is down, each correction can have been a joint freeze of the others, so the steps add up.
+func TestKnownIssueCorrectedStepsAddUpWhileAVoterIsDown(t *testing.T) {
+	const step = -400 * time.Millisecond
 	c := newFullCluster(t, voterCount, nearSiteDelay)
-	c.setHostRate(c.nodes[0], 2)
-	c.stepWitnesses(c.nodes[:1], step/3)
-	c.stepWitnesses(c.nodes[1:], step)
-	c.runAndVerify(12 * time.Second)
-	_, refusal := c.getInterval(c.nodes[1])
+	setDown(c.nodes[4:], true)
+	for range 4 {
+		for _, offset := range []time.Duration{step, 0} {
+			c.stepWitnesses(c.nodes, offset)
+			c.runAndVerify(2 * time.Second)
+		}
+	}
+	c.requireReason("", c.nodes[:4]...)
+	interval, _ := c.getInterval(c.nodes[0])
 
-	c.setHostRate(c.nodes[0], 1)
-	c.stepWitnesses(c.nodes, 0)
+	setDown(c.nodes[4:], false)
 	c.runAndVerify(4 * time.Second)
-	c.acceptWitnessTime(c.nodes, 0, 0)
-	c.runAndVerify(6 * time.Second)
 	c.requireNarrowIntervals()
-	testutil.ExpectFailure(t, "CLOCK_ROLLED_BACK", func() error {
-		if refusal != nil {
-			return fmt.Errorf("%s refused after a step of %v: %w", c.nodes[1].name, step, refusal)
+	testutil.ExpectFailure(t, "exceeds twice the step", func() error {
+		if interval.GetWidth() > 2*step.Abs() {
+			return fmt.Errorf("the width %v exceeds twice the step of %v", interval.GetWidth(), step)
 		}
 		return nil
 	})
+}
+
+// Each voter converts the sizes that the others report to its own witness, and reports the result in turn.
+func TestKnownIssueUnequalBackwardStepsGrow(t *testing.T) {
+	const step = -600 * time.Millisecond
+	for siteDelay, firstHostRate := range map[time.Duration]float64{nearSiteDelay: 2, farSiteDelay: 1} {
+		t.Run(siteDelay.String(), func(t *testing.T) {
+			c := newFullCluster(t, voterCount, siteDelay)
+			c.setHostRate(c.nodes[0], firstHostRate)
+			c.stepWitnesses(c.nodes[:1], step/3)
+			c.stepWitnesses(c.nodes[1:], step)
+			c.runAndVerify(12 * time.Second)
+			_, refusal := c.getInterval(c.nodes[1])
+
+			c.setHostRate(c.nodes[0], 1)
+			c.stepWitnesses(c.nodes, 0)
+			c.runAndVerify(4 * time.Second)
+			c.acceptWitnessTime(c.nodes, 0, 0)
+			c.runAndVerify(6 * time.Second)
+			c.requireNarrowIntervals()
+			testutil.ExpectFailure(t, "CLOCK_ROLLED_BACK", func() error {
+				if refusal != nil {
+					return fmt.Errorf("%s refused after a step of %v: %w", c.nodes[1].name, step, refusal)
+				}
+				return nil
+			})
+		})
+	}
 }

@@ -114,8 +114,10 @@ func (t *Tracker) followVoters(witnessed model.Interval, now Reading) {
 			behind.addInterval(other)
 		}
 	}
-	// During a step back, the voters that are behind can all have been frozen.
-	isStepCovered := t.backwardStep.isCommon && t.backwardStep.size > 0 && !t.remotes.haveEndedBackwardStep(now)
+	// During a step back, the voters that are behind can all have been frozen. A replica that was absent knows of that step only from them.
+	hasPendingCorrection := func(voter *source) bool { return voter.baseline.isRecent(now) && voter.backwardStep.isCorrectionPending }
+	hasMissedCorrection := !t.backwardStep.isCorrectionPending && t.countVoters(hasPendingCorrection) > 0
+	isStepCovered := (t.backwardStep.isCommon && t.backwardStep.size > 0 || hasMissedCorrection) && !t.remotes.haveEndedBackwardStep(now)
 	if target, hasQuorum := behind.getInterval(); hasQuorum && !isStepCovered {
 		t.replaceBaseline(t.getMovedBaseline(target, witnessed, now))
 	}
