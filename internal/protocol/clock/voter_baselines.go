@@ -115,7 +115,9 @@ func (t *Tracker) followVoters(witnessed model.Interval, now Reading) {
 		}
 	}
 	// During a step back, the voters that are behind can all have been frozen. A replica that was absent knows of that step only from them.
-	hasPendingCorrection := func(voter *source) bool { return voter.baseline.isRecent(now) && voter.backwardStep.isCorrectionPending }
+	hasPendingCorrection := func(voter *source) bool {
+		return voter.baseline.isRecent(now) && voter.backwardStep.isCorrectionPending
+	}
 	hasMissedCorrection := !t.backwardStep.isCorrectionPending && t.countVoters(hasPendingCorrection) > 0
 	isStepCovered := (t.backwardStep.isCommon && t.backwardStep.size > 0 || hasMissedCorrection) && !t.remotes.haveEndedBackwardStep(now)
 	if target, hasQuorum := behind.getInterval(); hasQuorum && !isStepCovered {
