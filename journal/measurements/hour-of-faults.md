@@ -21,8 +21,8 @@ A check has failed if it got an error, or no answer within 200 ms. The run had n
 
 **1,165,976 of about 144M checks failed, or 0.8%,** through 52 faults, five storms and one copy of each disk. One burst under heavy steal had 83% of them. No write failed, and the slowest took 8.8 s.
 
-**The main generator's history was not verified.** Its 9.5 GiB were still being verified when my time limit ended the process, which also lost its report.
-The counts are from its printed failures. The five storms' own histories were verified, and had no violation.
+**The history has no violation** in 148M checks, 4.4M writes and 1.5M reads, and neither have those of the five storms. A first verification reported 714, which were [an error of the checker](../bugs/checker-keeps-revoked-grants.md).
+My time limit ended the main generator during its own verification, which lost its report. The counts of failures are from the lines that it had printed.
 
 The table assigns each burst by its time and the steal in it. Only the rows with a link, and the steal during the rejoin, were examined further.
 
