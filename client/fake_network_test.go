@@ -63,6 +63,13 @@ func (n *fakeNetwork) addListener(address string) net.Listener {
 }
 
 // setRoundTrip applies to new connections.
+// removeListener refuses new connections to address, and keeps the established ones.
+func (n *fakeNetwork) removeListener(address string) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	delete(n.listeners, address)
+}
+
 func (n *fakeNetwork) setRoundTrip(address string, roundTrip time.Duration) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()

@@ -189,17 +189,23 @@ func TestRevokeEndsASessionWithinASecondAfterAnOutage(t *testing.T) {
 	})
 }
 
+// A client that can make a new connection leaves the stream before the delayed confirmation arrives.
 func TestDelayedConfirmationDoesNotProlongTheLease(t *testing.T) {
-	runSessionTest(t, func(f *sessionFixture) {
-		session := f.startSession()
-		f.sleepUntil(time.Second)
-		f.a1.sessions.responseDelay.Store(int64(3 * time.Second))
-		f.b1.isPaused.Store(true)
-		f.sleepUntil(1500 * time.Millisecond)
-		f.a1.isPaused.Store(true)
-		f.setGrants()
-		f.requireEnd(session, client.ReasonUnreachable, gracePeriod, 1500*time.Millisecond+gracePeriod)
-	})
+	for _, acceptsConnections := range []bool{true, false} {
+		runSessionTest(t, func(f *sessionFixture) {
+			session := f.startSession()
+			f.sleepUntil(time.Second)
+			if !acceptsConnections {
+				f.a1.cluster.network.removeListener(f.a1.address)
+			}
+			f.a1.sessions.responseDelay.Store(int64(3 * time.Second))
+			f.b1.isPaused.Store(true)
+			f.sleepUntil(1500 * time.Millisecond)
+			f.a1.isPaused.Store(true)
+			f.setGrants()
+			f.requireEnd(session, client.ReasonUnreachable, gracePeriod, 1500*time.Millisecond+gracePeriod)
+		})
+	}
 }
 
 func TestRevokeEndsASessionWithinASecondWhileItsReplicaIsSilent(t *testing.T) {
