@@ -29,6 +29,16 @@ func (t RequestTable) DropApproverDependencies(shards DependencyShards, q entity
 	}
 }
 
+// HasPathEndedEarlier reports whether a write before the removal of target, even one of the same log entry, has revoked a membership
+// of pathKeys. That removal has revoked removedIDs, unless target is a group.
+func (t RequestTable) HasPathEndedEarlier(pathKeys [][]byte, target DependencyTarget, removedIDs []model.ID) bool {
+	return t.view.HasRule(migration.ApprovalsFollowTheirApprovers) && slices.ContainsFunc(pathKeys, func(key []byte) bool {
+		membership, _ := t.view.Grants.FindMembership(entity.ParseOptionalID(key))
+		endsWithGroup := target.Member == "" && membership.Subject == model.GetGroupKey(target.Group) && membership.RevokedIndex == 0
+		return t.view.Grants.GetRevokedIndex(membership.ID) != 0 && !endsWithGroup && !slices.Contains(removedIDs, membership.ID)
+	})
+}
+
 // MoveApprovals gives the present path of its approver, in memory, to each approval of q whose stored path has ended without a gap.
 // It accompanies the removal of target, which has revoked removedIDs unless target is a group.
 func (t RequestTable) MoveApprovals(
@@ -37,19 +47,13 @@ func (t RequestTable) MoveApprovals(
 	if !t.view.HasRule(migration.ApprovalsFollowTheirApprovers) {
 		return false
 	}
-	// An earlier write of the same log entry may have left a gap.
-	hasEndedEarlier := func(key []byte) bool {
-		membership, _ := t.view.Grants.FindMembership(entity.ParseOptionalID(key))
-		endsWithGroup := target.Member == "" && membership.Subject == model.GetGroupKey(target.Group) && membership.RevokedIndex == 0
-		return t.view.Grants.GetRevokedIndex(membership.ID) != 0 && !endsWithGroup && !slices.Contains(removedIDs, membership.ID)
-	}
 	for _, approval := range q.Approvals {
 		stored := findStoredApproval(q, approval)
 		isValidBefore := func(logIndex uint64) bool {
 			return t.getPath(approval.StoredGroup, stored.PathKeys, logIndex).ExpiresAt > t.view.Summary.Floor
 		}
 		if approval.StoredGroup == "" || stored == nil || isValidBefore(math.MaxUint64) ||
-			(!isValidBefore(t.view.Summary.Index) || slices.ContainsFunc(stored.PathKeys, hasEndedEarlier)) &&
+			(!isValidBefore(t.view.Summary.Index) || t.HasPathEndedEarlier(stored.PathKeys, target, removedIDs)) &&
 				t.hasApproverLeftGroup(approval, stored) {
 			continue
 		}

@@ -93,3 +93,19 @@ func TestBatchMovesAnApprovalOnlyWithoutAGap(t *testing.T) {
 			f.DecideCheck("dave", "orders").Reason == pb.Reason_ALLOWED, c.isCounted)
 	}
 }
+
+func TestRemovalOfAnApproverRevivesNoRequestThatItsBatchHasEnded(t *testing.T) {
+	f := newTwoTeamsFixture(t, migration.LatestFormat, 0)
+	f.RunWrite("admin", membershipFormat, "dba", "dave", 7200)
+	f.RunWrite("admin", membershipFormat, "dba", "bob", 7200)
+	f.RunWrite("admin", membershipFormat, "sre", "bob", 3600)
+	f.RunWrite("admin", `create_entitlement {entitlement {name: "orders" resource: "orders" actions: "read" max_ttl {seconds: 900}
+		requesters {stored_groups: "engineers"} approvers {stored_groups: "engineers"} required_approvals: 2}}`)
+	request := f.ExpectWrite("dave", f.NewRequest("orders"), statetest.Succeeded).Request
+	f.ExpectWrite("bob", f.NewApproval(request), statetest.Succeeded)
+	f.AdvanceTime(time.Second)
+	f.ApplyWrites("admin", f.ParseWrite(`remove_member {group: "dba" subject: "dave"}`),
+		f.ParseWrite(membershipFormat, "sre", "dave", 7200), f.ParseWrite(`remove_member {group: "dba" subject: "bob"}`))
+	f.ApplyWrites("alice", f.NewApproval(request))
+	f.ExpectCheck("dave", "orders", pb.Reason_NO_GRANT)
+}

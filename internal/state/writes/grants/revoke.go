@@ -80,7 +80,8 @@ func RevokeDependents(e *execution.Context, target tables.DependencyTarget, remo
 	for _, id := range e.Grants.RemoveDependencies(target) {
 		dependent, isGrant := e.Grants.FindGrant(id)
 		if !isGrant {
-			if q, isPending := e.Requests.FindUndecidedRequest(id); isPending {
+			q, isPending := e.Requests.FindUndecidedRequest(id)
+			if isPending && !e.Requests.HasPathEndedEarlier(q.Stored.GetPathKeys(), target, removedIDs) {
 				e.Requests.RestoreDependency(shards, q, target)
 				hasMovedApproval := e.Requests.MoveApprovals(shards, q, target, removedIDs)
 				// Without a replacement, the request ends with its stored path.
