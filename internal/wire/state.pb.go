@@ -1462,10 +1462,8 @@ type StoredEntryHistory struct {
 	UnconfirmedActivations []*StoredActivation `protobuf:"bytes,9,rep,name=unconfirmed_activations,json=unconfirmedActivations,proto3" json:"unconfirmed_activations,omitempty"`
 	// From format 5: the subject that an inactive user had at its deactivation, if it has been renamed since.
 	OffboardedSubject string `protobuf:"bytes,10,opt,name=offboarded_subject,json=offboardedSubject,proto3" json:"offboarded_subject,omitempty"`
-	// From format 6, while never_active is set: the linked subjects that the user has suspended by taking their name.
-	SuspendedLinks []string `protobuf:"bytes,11,rep,name=suspended_links,json=suspendedLinks,proto3" json:"suspended_links,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *StoredEntryHistory) Reset() {
@@ -1566,13 +1564,6 @@ func (x *StoredEntryHistory) GetOffboardedSubject() string {
 		return x.OffboardedSubject
 	}
 	return ""
-}
-
-func (x *StoredEntryHistory) GetSuspendedLinks() []string {
-	if x != nil {
-		return x.SuspendedLinks
-	}
-	return nil
 }
 
 // StoredActivation is a point at which a user's entry may have passed to a new hire.
@@ -3630,7 +3621,7 @@ const file_grantd_wire_v1_state_proto_rawDesc = "" +
 	"\x18refused_start_unix_nanos\x18\n" +
 	" \x01(\x10R\x15refusedStartUnixNanos\x123\n" +
 	"\x16refused_end_unix_nanos\x18\v \x01(\x10R\x13refusedEndUnixNanos\x12$\n" +
-	"\x0euser_id_digest\x18\f \x01(\fR\fuserIdDigest\"\x88\x05\n" +
+	"\x0euser_id_digest\x18\f \x01(\fR\fuserIdDigest\"\xdf\x04\n" +
 	"\x12StoredEntryHistory\x12F\n" +
 	"\bremovals\x18\x01 \x03(\v2*.grantd.wire.v1.StoredEntryHistory.RemovalR\bremovals\x12#\n" +
 	"\rdropped_index\x18\x02 \x01(\x04R\fdroppedIndex\x124\n" +
@@ -3642,8 +3633,7 @@ const file_grantd_wire_v1_state_proto_rawDesc = "" +
 	"\fnever_active\x18\b \x01(\bR\vneverActive\x12Y\n" +
 	"\x17unconfirmed_activations\x18\t \x03(\v2 .grantd.wire.v1.StoredActivationR\x16unconfirmedActivations\x12-\n" +
 	"\x12offboarded_subject\x18\n" +
-	" \x01(\tR\x11offboardedSubject\x12'\n" +
-	"\x0fsuspended_links\x18\v \x03(\tR\x0esuspendedLinks\x1a5\n" +
+	" \x01(\tR\x11offboardedSubject\x1a5\n" +
 	"\aRemoval\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"\xb0\x01\n" +

@@ -1491,15 +1491,6 @@ func (m *StoredEntryHistory) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.SuspendedLinks) > 0 {
-		for iNdEx := len(m.SuspendedLinks) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.SuspendedLinks[iNdEx])
-			copy(dAtA[i:], m.SuspendedLinks[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SuspendedLinks[iNdEx])))
-			i--
-			dAtA[i] = 0x5a
-		}
-	}
 	if len(m.OffboardedSubject) > 0 {
 		i -= len(m.OffboardedSubject)
 		copy(dAtA[i:], m.OffboardedSubject)
@@ -3867,12 +3858,6 @@ func (m *StoredEntryHistory) SizeVT() (n int) {
 	l = len(m.OffboardedSubject)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if len(m.SuspendedLinks) > 0 {
-		for _, s := range m.SuspendedLinks {
-			l = len(s)
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8366,38 +8351,6 @@ func (m *StoredEntryHistory) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.OffboardedSubject = string(dAtA[iNdEx:postIndex])
-			iNdEx = postIndex
-		case 11:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SuspendedLinks", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.SuspendedLinks = append(m.SuspendedLinks, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -28,8 +28,7 @@ var (
 	SuspensionsFollowNicknames = newRule(Format6, "SuspensionsFollowNicknames")
 	// CorrectedExternalIDsSeparate makes a user another person once it no longer has the external ID that alone joined it with others.
 	CorrectedExternalIDsSeparate = newRule(Format6, "CorrectedExternalIDsSeparate")
-	// ChangesOfPersonOffboardLinks suspends the linked subjects of a person whose last active user passes to another person,
-	// and those of a name that passes to an inactive user.
+	// ChangesOfPersonOffboardLinks suspends the linked subjects of a person whose last active user passes to another person.
 	ChangesOfPersonOffboardLinks = newRule(Format6, "ChangesOfPersonOffboardLinks")
 	// OldestActivationsAreMerged merges the two oldest unconfirmed activations of a user at the limit, instead of refusing another.
 	OldestActivationsAreMerged = newRule(Format6, "OldestActivationsAreMerged")

@@ -167,7 +167,6 @@ func (p *userPlan) admitUser(e *execution.Context) {
 			reinstateAsProvisioner(e, subject)
 		}
 	}
-	p.reinstateLinks(e)
 	if !e.Summary.Access.IsSuspended(p.user.Target) {
 		e.Spellings.AdmitCaseVariants(p.user.Target)
 	}

@@ -35,8 +35,6 @@ type userPlan struct {
 	// reusedSubjects lose their rights for good, and those of dormantNames wait for an admin.
 	reusedSubjects []string
 	dormantNames   []dormantName
-	// reinstatedLinks have been suspended until the first activation of the user.
-	reinstatedLinks []string
 	// userIDDigest identifies the tokens of the new holder of reusedSubjects.
 	userIDDigest []byte
 
@@ -83,7 +81,6 @@ func (p *userPlan) planPerson(e *execution.Context) {
 	}
 	if e.HasRule(migration.ChangesOfPersonOffboardLinks) {
 		p.offboardedNames = append(p.offboardedNames, p.listSeparatedLinks(e)...)
-		p.planInactiveLinks(e)
 	}
 }
 
