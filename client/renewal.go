@@ -114,10 +114,14 @@ func (r *replica) setConnection(next *callConnection) {
 	}
 }
 
-// closeAfterTimeout closes connection once the calls on it have timed out.
+// closeAfterTimeout closes connection once the calls on it have ended. Their own deadlines can exceed the client's timeouts.
 func (r *replica) closeAfterTimeout(connection *callConnection) {
 	r.client.goroutines.Go(func() {
-		_ = wait.Sleep(r.lifetime, max(r.client.config.CheckTimeout, r.client.config.CallTimeout))
+		timeout := max(r.client.config.CheckTimeout, r.client.config.CallTimeout)
+		err := wait.Sleep(r.lifetime, timeout)
+		for err == nil && connection.callCount.Load() > 0 {
+			err = wait.Sleep(r.lifetime, timeout)
+		}
 		_ = connection.Close()
 	})
 }

@@ -35,6 +35,7 @@ func TestLargeCallCompletesOnASlowLink(t *testing.T) {
 			connection, err := cluster.network.dialAddress(ctx, address)
 			return slowConnection{connection, &sentByteCount}, err
 		}
+		cluster.config.CheckTimeout, cluster.config.CallTimeout = time.Second, time.Second // The call's own deadline is later.
 		sdk := cluster.newReadyClient()
 		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 		defer cancel()
