@@ -117,7 +117,7 @@ var manyClockFaultMutants = []mutant{
 	},
 	{
 		name:            "a further jump back does not add to the step",
-		edits:           []edit{{backwardStepFile, "s.size += jump", ""}},
+		edits:           []edit{{backwardStepFile, "s.size += jump - undoneLead", ""}},
 		scenario:        "TestBackwardStepsSumAcrossFreezes",
 		testPackage:     "protocol/clock",
 		expectedFailure: `does not contain true time`,

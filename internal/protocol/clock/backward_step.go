@@ -32,6 +32,8 @@ type backwardStep struct {
 	// isBaselineLagging is true if a correction has left the baseline behind the witness by earlier freezes.
 	// The baseline then hides a new step back, so the step stays common even if size is 0.
 	isBaselineLagging bool
+	// lead is how far the witness has jumped ahead beyond a correction. The undoing of that is no step back.
+	lead time.Duration
 	// remeasuredAt is when the witness last jumped back or ended an outage, or the replica was last isolated, if isRemeasured is true.
 	// The baseline can have lost freezes by then, so the other voters' steps count too.
 	isRemeasured bool
@@ -100,6 +102,14 @@ func (s *backwardStep) subtractCorrection(local, expected model.Interval, now Re
 	s.reduceSize(jump, now)
 }
 
+// addLead adds the part of a forward jump to local that exceeds size, if that is too large for an undetected freeze.
+func (s *backwardStep) addLead(local, expected model.Interval, now Reading) {
+	excess := local.Earliest.Sub(s.witnessTime.getInterval(now).Latest) - s.size
+	if s.witnessTime.isSet && excess >= max(maxAdoptedWidth, 2*expected.GetWidth()) {
+		s.lead += excess
+	}
+}
+
 func (s *backwardStep) reduceSize(correction time.Duration, now Reading) {
 	s.previousSize, s.correctedAt, s.isRemeasured = s.getRecentSize(evidence.Lifetime, now), now, false
 	s.isCorrectionPending = true
@@ -135,8 +145,10 @@ func (s *backwardStep) addBackwardJump(local model.Interval, now Reading) {
 	if !s.witnessTime.isSet || !s.isCommon || jump <= 0 {
 		return
 	}
+	undoneLead := min(s.lead, jump)
+	s.lead -= undoneLead
 	if s.size > 0 || s.isBaselineLagging {
-		s.size += jump
+		s.size += jump - undoneLead
 	}
 	// If the correction was a freeze, the two steps add up. Each of them is within maxBackwardStep.
 	if s.isCorrectionPending {
@@ -193,6 +205,7 @@ func (s *backwardStep) explainsLead(earliest model.Time, witnessed model.Interva
 // observeAnswer takes an answer of the local witness that is within the step limits of the baseline expected.
 // narrowedWidth is the width that the baseline had when the witnesses last agreed with it.
 func (s *backwardStep) observeAnswer(local, expected model.Interval, narrowedWidth time.Duration, voters sourceList, now Reading) {
+	s.addLead(local, expected, now)
 	s.subtractCorrection(local, expected, now)
 	s.addBackwardJump(local, now)
 	s.undoRefutedCorrection(local, voters, now)
@@ -249,7 +262,7 @@ func (l sourceList) haveEndedBackwardStep(now Reading) bool {
 // adoptLargestStep takes the largest common step of the other voters, when the baseline is replaced by theirs.
 // That follows a reboot or a freeze, so this replica can have missed a correction. The next jump counts from that voter's witness.
 func (s *backwardStep) adoptLargestStep(voters sourceList, now Reading) {
-	if s.witnessTime = (baseline{}); s.size > 0 {
+	if s.witnessTime, s.lead = (baseline{}), 0; s.size > 0 {
 		s.reduceSize(s.size, now)
 	}
 	for index := range voters {

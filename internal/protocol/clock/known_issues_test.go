@@ -136,3 +136,41 @@ func TestKnownIssueUnequalBackwardStepsGrow(t *testing.T) {
 		})
 	}
 }
+
+// expectMissedTrueTime runs the cluster for duration, and expects that an interval of node misses true time.
+func (c *testCluster) expectMissedTrueTime(t *testing.T, node *testNode, duration time.Duration) {
+	var lastError error
+	c.runFor(duration, func() {
+		if interval, err := node.estimate.GetInterval(c.readClocks(node), 0, c.floor); err == nil && !interval.Contains(c.getTrueTime()) {
+			lastError = fmt.Errorf("%s: interval %v does not contain true time %v", node.name, interval, c.getTrueTime())
+		}
+	})
+	testutil.ExpectFailure(t, "does not contain true time", func() error { return lastError })
+}
+
+// The drift bound has widened the baseline of the absent voter beyond the step, so it refutes no correction.
+func TestKnownIssueLongAbsentVoterConfirmsAJointFreeze(t *testing.T) {
+	const step = -1500 * time.Millisecond
+	c := newFullCluster(t, voterCount, nearSiteDelay)
+	setDown(c.nodes[4:], true)
+	c.runFor(settleDuration, nil)
+	c.elapsed += time.Hour
+	c.runFor(2*settleDuration, nil)
+	c.stepWitnesses(c.nodes, step)
+	c.runFor(2*settleDuration, nil)
+	c.freezeAndVerify(c.nodes[:4], step.Abs(), 2*settleDuration)
+	setDown(c.nodes[4:], false)
+	c.expectMissedTrueTime(t, c.nodes[0], 4*time.Second)
+}
+
+// Two witnesses are right, and the baselines have lost short freezes since the other three stepped back.
+func TestKnownIssueFreezeDuringUnequalStepsLosesTrueTime(t *testing.T) {
+	c := newLaggingCluster(t, -500*time.Millisecond, 1, 3, 4)
+	c.stepWitnesses(c.nodes[1:2], -475*time.Millisecond)
+	c.stepWitnesses(c.nodes[4:], -685*time.Millisecond)
+	c.nodes[0].isDown = true
+	c.runAndVerify(1500 * time.Millisecond)
+	c.freezeAndVerify(c.nodes[1:2], 130*time.Millisecond, time.Second)
+	c.nodes[0].isDown = false
+	c.expectMissedTrueTime(t, c.nodes[1], 2*time.Second)
+}
