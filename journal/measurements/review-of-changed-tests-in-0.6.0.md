@@ -41,11 +41,12 @@ The guarantees are weaker in one place: the undoing of a step back counts only o
 
 ## Later changes
 
-A second reviewing model, which wrote none of them, read every change to an existing test or checker from 9ffa66f8 to dacd9fe2. It ran only the tests of the history checker.
+A second reviewing model, which wrote none of them, read every change to an existing test or checker from 9ffa66f8 to 8a6f8e7c. It ran only the tests of the history checker.
 
 | Change | Verdict |
 |---|---|
-| The history checker [forgets a grant an hour after its revocation](../bugs/checker-keeps-revoked-grants.md). | Right for an acknowledged revoke: the manual of 0.5.0 has the same hour. **Weaker** from an hour after a revoke with an unknown outcome. A product then passed that allows after it has answered `REVOKED`, or that loses a grant which has just allowed a check. |
+| The history checker [forgets a grant an hour after its revocation](../bugs/checker-keeps-revoked-grants.md). | Right for an acknowledged revoke: the manual of 0.5.0 has the same hour. **Weaker** from an hour after a revoke with an unknown outcome. A product then passed that allows after it has answered `REVOKED`, or that loses a grant which has just allowed a check. The hour of faults was verified with that checker. |
+| The tests of an inactive user under a linked name are deleted with their fix. | Weaker: the present product leaves the linked certificate working. An open bug: `TestKnownIssueInactiveUserLeavesTheLinksOfItsNameWorking` covers a creation, and no test covers a rename. |
 | A corrected `externalId` no longer separates a deleted user. | Weaker: a product passes that keeps two people joined, as the present one does. Stands, because the former assertion [required a wrong allow](../bugs/correction-separates-own-certificate.md). |
 | The announcements in the tests of `earlycommit` have an index. | As strict. Without it, the test of a pair commit would pass for the wrong reason. A new mutant covers an append before the commit index. |
 | `TestHistoryShowsTheEndByCascade` waits for the pause of the reclamation. | As strict: it requires the same gap, and the same repair. |
@@ -53,3 +54,6 @@ A second reviewing model, which wrote none of them, read every change to an exis
 | `interruptedWriter` finds a removal inside an atomic write. | As strict: the run must still fail. |
 | The expected failure of a killed `apply` that returns a role | As strict. The former kill was between two writes that are now one log entry, and the ordinary test kills after each of five batches. |
 | More letter cases of a suspended name, more histories of an approver, and an earlier deployment directory | Stricter |
+| `TestDelayedConfirmationDoesNotProlongTheLease` also runs without new connections. `TestLargeCallCompletesOnASlowLink` has default timeouts of 1 s. | Stricter: the limits are the same. |
+| The expected failure of a fast host clock became `TestKnownIssueUnequalBackwardStepsGrow`. | Stricter: it keeps its case, and adds distant sites. |
+| The mutant "a further jump back does not add to the step" has a new pattern. | As strict: the same fault and scenario |
