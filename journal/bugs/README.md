@@ -5,6 +5,7 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 
 - [After two data losses, an abandoned history could win a cold start](abandoned-history-with-constant-dates.md)
 - [The runbook's loop around accept-data-loss never ended](accept-data-loss-cannot-be-repeated.md)
+- [`--accept-reused-names` covered a subject that no run had reported](accepted-reuse-covers-unreported-subject.md)
 - [`accept-time` did not end the cover of a step back](accepted-step-back-returns.md)
 - [`accept-time` with the right time admitted wrong witnesses](accepted-time-admits-wrong-witnesses.md)
 - [An accepted time stayed in force](accepted-time-never-expired.md)
@@ -14,6 +15,7 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [A tenant's batch of action set writes exhausted the memory of every replica](action-set-writes-exhaust-memory.md)
 - [Long names in adapters' requests exhausted a replica's memory](adapter-mapping-exhausts-memory.md)
 - [An admin's suspension of a SCIM user missed the spelling of its tokens](admin-suspension-misses-token-spelling.md)
+- [`apply` reported no change for an entitlement whose author had left](adopted-entitlement-depends-on-author.md)
 - [An abstract socket ended the agent with a `chmod` error](agent-abstract-socket.md)
 - [Small AuthZEN batches took an agent beyond 1 GiB](agent-copies-inherited-text.md)
 - [`doctor --agent` found no problem while the nodes refused the agent's scope](agent-doctor-misses-refused-scope.md)
@@ -70,6 +72,8 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [`batch` ignored a signal while it read its input](batch-ignores-signal.md)
 - [A batch's grant survived the revocation after it](batch-reorders-writes.md)
 - [The SDK resent an addition after its refused removal](batch-resends-past-refused-removal.md)
+- [A batch revived the request of a requester who had left and returned](batch-revives-revoked-request.md)
+- [A batch revived the approval of an approver who had left and returned](batch-revives-void-approval.md)
 - [A batch of removals that matched nothing took a quorum round for each line](batch-searches-subjects-in-turn.md)
 - [`batch --json` withheld the IDs that a retry needs](batch-withholds-operation-ids.md)
 - [BBR stalled the connections between distant replicas](bbr-stalls-peer-connections.md)
@@ -99,6 +103,7 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [Check replicas returned to a relay that kept stalling](check-replicas-return-to-slow-relay.md)
 - [The history checker accepted an action that returned to a delegation](checker-accepts-returned-action.md)
 - [The history checker expected a grant to everyone to allow a suspended subject](checker-gives-everyone-to-suspended.md)
+- [The history checker expected a revoked grant to be kept until an hour after its expiry](checker-keeps-revoked-grants.md)
 - [Damage to the check index survived a restart](checkpoint-keeps-damage.md)
 - [An index checkpoint repeated a panic at every start](checkpoint-repeats-panic.md)
 - [A claim in another letter case replaced `exp`](claim-in-other-case-replaces-expiry.md)
@@ -160,6 +165,10 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [After a corrected external ID, a suspension refused the other user's tokens](corrected-external-id-leaves-sign-in-refused.md)
 - [A changed external ID undid a link from version 0.5.0](corrected-external-id-undoes-earlier-link.md)
 - [A corrected step back returned with the next smaller one](corrected-step-back-returns.md)
+- [While a voter is down, corrected steps back add up](corrected-steps-add-up.md)
+- [A corrected external ID left a leaver's certificate working](correction-leaves-leavers-certificate.md)
+- [A changed external ID separated a user from her own certificate](correction-separates-own-certificate.md)
+- [Open: a corrected `externalId` suspends the certificate of a user who has not started yet](correction-suspends-staged-hire.md)
 - [Process crashes in a cold start needed an operator](crash-in-cold-start.md)
 - [A credential that was not valid yet could revoke and suspend](credential-acts-before-start.md)
 - [No credential expired during a clock outage](credentials-outlive-clock-outage.md)
@@ -272,6 +281,8 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [A lookup without a page token was refused because of its page token](first-lookup-page-refuses-page-token.md)
 - [Open: the first run after a prune by version 0.5.0 omits the member](first-run-after-unmarked-prune.md)
 - [Fixed time limits assumed fast DNS and a near operator](fixed-limits-assume-a-fast-network.md)
+- [Open: a floor in the future makes `apply` forget a recent revoke](floor-jump-erases-a-revoke.md)
+- [A jump of the floor made past lookups refuse](floor-jump-loses-cascades.md)
 - [`backup follow` copied a restore entry that founded no cluster](follow-copies-abandoned-restore.md)
 - [The follower continued after one of its files was deleted](follower-continues-after-lost-file.md)
 - [With an empty directory, `backup follow` copied nothing while its bucket was unreachable](follower-copies-nothing-while-storage-is-down.md)
@@ -285,6 +296,7 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [The change to format 4 stopped three voters](format-change-stops-three-voters.md)
 - [A replica that had fed an agent kept two check indexes](former-agent-pins-index.md)
 - [A former user's token or certificate acted as the name's new user](former-user-credentials.md)
+- [A freeze during unequal steps back loses true time](freeze-during-unequal-steps.md)
 - [During a covered step back, freezes in turn made checks allow an expired grant](freezes-end-covered-step-back.md)
 - [After short freezes during a step back, a later step back made checks allow an expired grant](freezes-hide-later-step-back.md)
 - [A frozen voter with a baseline ignored the shared lower bound](frozen-baseline-ignores-lower-bound.md)
@@ -335,6 +347,7 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [After a restore, a repeated import revived rows that were removed by name](import-revives-row-removed-by-name.md)
 - [`import` skipped valid rows by the floor of a replica that did not serve](import-skips-rows-by-stale-floor.md)
 - [The assignments of inactive users had no quota](inactive-assignments-have-no-quota.md)
+- [Open: an inactive user that takes a linked name leaves the linked certificate working](inactive-user-leaves-links-working.md)
 - [The independent check of the promises](independent-check.md)
 - [Sessions outlast their last grant after a longer one has ended indirectly (open)](indirectly-ended-grant-outlasts-expiry.md)
 - [After a signal, `apply` took its own removals for revokes by hand](interrupted-apply-withholds-members.md)
@@ -411,6 +424,7 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [A method in lowercase evaded a deny rule behind Caddy and Traefik](lowercase-method-evades-deny-rule.md)
 - [An early last correct time deleted the audit archive](lowered-floor-expires-archive.md)
 - [A search by time omitted events after the floor was lowered](lowered-floor-hides-audit-events.md)
+- [After the floor was lowered, a past lookup listed a revoked delegation](lowered-floor-hides-cascade.md)
 - [With `log_archive_directory`, the entries of a wrong time outranked the history after a lowered floor](lowered-floor-hides-later-archive.md)
 - [Lowering the floor lost or changed deny rules](lowered-floor-loses-deny-rule.md)
 - [Lowering the floor revived a token that was signed out under the wrong time](lowered-floor-revives-sign-out-of-wrong-time.md)
@@ -465,6 +479,8 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [Open: a JSON client of version 0.4.0 ignores the exclusions of a lookup](old-json-client-ignores-exclusions.md)
 - [A program of version 0.4.0 got denied resources from lookups](old-lookup-lists-denied-resources.md)
 - [An old operation ID ran during a clock outage](old-operation-id-runs-without-clock.md)
+- [Open: at nodes of version 0.5.0, `apply` and Terraform give a leaver's rights to a new hire](old-replica-lists-no-reuses.md)
+- [On nodes of version 0.5.0, `apply` took its own revocations for revocations by hand](old-replica-lists-no-revocation-cause.md)
 - [Old records of the scopes blocked a recovery](old-scope-records-block-recovery.md)
 - [An entitlement without `required_approvals` granted at once](omitted-approvals-grant-at-once.md)
 - [`apply` turned an invalid entitlement into one that needed no approval](omitted-approver-removes-approval.md)
@@ -482,6 +498,7 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [A delayed node command restored a retired key](overlapping-node-commands.md)
 - [Five open effects of overload](overload-outlasts-its-cause.md)
 - [A single write of 30 MiB entered the log](oversized-write.md)
+- [The removal of an owner's membership detached a pending request](owned-removal-detaches-pending-request.md)
 - [A paced handshake could starve behind those of its host's checks](paced-handshake-starves.md)
 - [An entitlement with a padded name could not be narrowed](padded-entitlement-cannot-be-narrowed.md)
 - [A padded stream message held an event loop](padded-stream-message-holds-loop.md)
@@ -509,6 +526,7 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [A promotion let a removed certificate authority return](promotion-revives-removed-authority.md)
 - [Behind a proxy, an executed write was reported as failed](proxy-error-hides-executed-write.md)
 - [A replica that refused the proxy's certificate gave every user 401](proxy-refusal-reaches-users.md)
+- [A role that `apply` pruned during a clock outage counted as removed by hand](prune-without-clock-leaves-marker.md)
 - [A member that `apply` had pruned could not be declared again](pruned-member-counts-as-revoked.md)
 - [Unrelated grants to everyone made past lookups of resources fail](public-grants-block-past-lookups.md)
 - [A daily `apply` restored what an admin had revoked](purge-makes-apply-forget-a-revoke.md)
@@ -634,6 +652,7 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [Open: a retry's report omits a grant that expired during a clock outage](retry-omits-grant-expired-in-outage.md)
 - [The retry of a removal changed after a purge](retry-report-changes-after-purge.md)
 - [Open: a retry returns the original outcome for only an hour](retry-window-is-one-hour.md)
+- [A returning voter ended the cover of a step back](returning-voter-ends-covered-step-back.md)
 - [A reused name refuses backdated tokens for five minutes](reuse-refuses-backdated-token.md)
 - [A new action set revived the grants of a pruned one](reused-action-set-revives-grants.md)
 - [A reused name read the former user's ended grants](reused-name-reads-former-grants.md)
@@ -715,6 +734,7 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [An admitted step or a past freeze shifted the step limits](shifted-step-limits.md)
 - [Short freezes of one machine at a time added up to a step](short-freezes-accumulate.md)
 - [The replay of a shorter export undid a repeated rename](shorter-replay-undoes-rename.md)
+- [A run that shortened a `ttl` undid a concurrent revoke](shorter-ttl-undoes-a-revoke.md)
 - [A graceful stop closed JSON connections without notice](shutdown-close-unannounced.md)
 - [A graceful stop reset a valid gRPC call](shutdown-exposes-replayed-reset.md)
 - [A sign-out's cutoff left an earlier token with a later expiry valid](sign-out-cutoff-misses-longer-token.md)
@@ -730,7 +750,8 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [One slow disk prevented every election](slow-disk-prevents-election.md)
 - [Slow evaluations ended all valid sessions of a client](slow-evaluation-ends-all-sessions.md)
 - [A slow first `Explain` denied a session 2 s before its expiry](slow-first-explain-advances-expiry.md)
-- [A killed replica took over 40 s to become ready](slow-restart-under-load.md)
+- [On a slow link, the Go client abandoned each large call until its timeout](slow-link-abandons-large-calls.md)
+- [A voter that was absent for over 12 s did not catch up while writes continued](slow-restart-under-load.md)
 - [A slow voter beside a lost one prolongs the stall of writes (partly fixed)](slow-voter-prolongs-stall.md)
 - [A small step of all witnesses allowed expired grants](small-common-step.md)
 - [A small right of a new hire made `apply` and Terraform give it the leaver's right](small-right-is-widened-to-leavers.md)
@@ -764,7 +785,9 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [A person read the reason for their own offboarding](subject-reads-offboarding-reason.md)
 - [A subject's revocation stayed stored after its grants were purged](subject-revocation-outlives-purge.md)
 - [A subordinate authority escaped its scope by sending its own certificate](subordinate-authority-scope.md)
+- [After the loss of the leader's site, another site decides no check until the election](survivor-lacks-last-commit.md)
 - [A person stayed admitted after it had gained a suspended name](suspended-name-joins-admitted-person.md)
+- [A person that gained a suspended name in another letter case kept its access](suspended-spelling-joins-admitted-person.md)
 - [Open: a suspension from before the upgrade stays exact](suspension-from-format3-is-exact.md)
 - [A suspension missed a token's subject that had never requested access](suspension-misses-writing-token-subject.md)
 - [A suspension did not cross between a person and the subject of its token](suspension-of-token-name-misses-person.md)
@@ -772,6 +795,7 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [With a site down, a change to `may-freeze` stops the cluster](sync-leases-start-with-three-voters.md)
 - [`node sync` could leave a `config.json` that the replica cannot read](sync-makes-config-unreadable.md)
 - [A tainted deny rule failed every Terraform plan](tainted-deny-rule-fails-every-plan.md)
+- [Terraform lifted a tainted deny rule whose name passed to another resource](tainted-rule-name-passes-to-another-resource.md)
 - [`--take-ownership` left the memberships and grants with the former owner](take-ownership-leaves-memberships.md)
 - [A takeover ended thousands of one client's sessions](takeover-ends-many-sessions.md)
 - [Deleting an approver's former team voided the approval](team-deletion-voids-approval.md)
@@ -779,6 +803,7 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [A tenant's issuer joined the groups of a tenant whose prefix started with its own](tenant-prefixes-overlap.md)
 - [A candidate led one term twice, and an acknowledged revoke was lost](term-led-twice.md)
 - [Terraform lifted a deny rule that both configurations declared](terraform-count-lifts-deny-rule.md)
+- [Terraform cannot destroy a deny rule that the configuration has at another address (open)](terraform-destroy-fails-for-moved-deny-rule.md)
 - [Terraform gave a leaver's rights to the next user of its name after drift or a changed key](terraform-drift-accepts-a-reuse.md)
 - [In Terraform, an ended membership removed a later one](terraform-ended-shift-removes-current-shift.md)
 - [In Terraform, an invalid pattern destroyed the working grant](terraform-invalid-pattern-destroys-grant.md)
@@ -808,6 +833,7 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [`UseTokenSource` sent an expired ID token](token-source-sends-expired-token.md)
 - [A user's other spelling escaped the rules of suspension and reuse](token-spelling-escapes-directory-rules.md)
 - [The tolerated failures counted outvoted witnesses](tolerance-counts-outvoted-witnesses.md)
+- [`apply` omitted an item that had changed since its revoke](tombstone-withholds-a-changed-item.md)
 - [`exec` took seconds to exit if its traced command had many threads](traced-threads-delay-exec-exit.md)
 - [The tracing of `exec` truncated the output of its command](tracing-truncates-output.md)
 - [Behind Traefik, a paused replica cost every request 10 s](traefik-handshake-timeout.md)
@@ -832,6 +858,8 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [An uncommitted move of a cold start's founder stopped all five voters](uncommitted-move-of-founder.md)
 - [SCIM could not activate a user with 32 unconfirmed activations](unconfirmed-activations-block-scim.md)
 - [One batch of a group's administrator stalled all revocations](underweighted-batch-stalls-revocations.md)
+- [While baselines lagged, an undone step ahead counted as a step back](undone-step-ahead-counts-as-step-back.md)
+- [Unequal steps back of the witnesses grow](unequal-steps-back-grow.md)
 - [Eight observations under load without a proven cause](unexplained-load-observations.md)
 - [Unfinished gRPC checks on an event loop were charged to nobody](unfinished-loop-calls-uncharged.md)
 - [The holder of a certificate and a sign-in could approve their own request](unlinked-certificate-approves-own-request.md)
@@ -883,5 +911,6 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [An interrupted `apply` left a wider action set under an entitlement's former terms](wider-set-precedes-entitlement-update.md)
 - [A restart directly after that of the witness lost the baseline](witness-restart-invalidates-saved-baseline.md)
 - [A gRPC client got an error for a batch that had taken effect](write-response-exceeds-message-limit.md)
+- [Open: a sign-out cutoff of a wrong time refuses its subject's new tokens](wrong-time-cutoff-refuses-new-tokens.md)
 - [One young memory image undid a revoke](young-image-undoes-revoke.md)
 - [Zeros in one decision log hid all decisions from `audit decisions`](zeros-hide-rest-of-decision-logs.md)
