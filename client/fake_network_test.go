@@ -62,7 +62,6 @@ func (n *fakeNetwork) addListener(address string) net.Listener {
 	return n.listeners[address]
 }
 
-// setRoundTrip applies to new connections.
 // removeListener refuses new connections to address, and keeps the established ones.
 func (n *fakeNetwork) removeListener(address string) {
 	n.mutex.Lock()
@@ -70,6 +69,7 @@ func (n *fakeNetwork) removeListener(address string) {
 	delete(n.listeners, address)
 }
 
+// setRoundTrip applies to new connections.
 func (n *fakeNetwork) setRoundTrip(address string, roundTrip time.Duration) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()

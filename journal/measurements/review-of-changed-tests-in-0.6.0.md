@@ -45,7 +45,7 @@ A second reviewing model, which wrote none of them, read every change to an exis
 
 | Change | Verdict |
 |---|---|
-| The history checker [forgets a grant an hour after its revocation](../bugs/checker-keeps-revoked-grants.md). | Right for an acknowledged revoke: the manual of 0.5.0 has the same hour. **Weaker** from an hour after a revoke with an unknown outcome. A product then passed that allows after it has answered `REVOKED`, or that loses a grant which has just allowed a check. The hour of faults was verified with that checker. |
+| The history checker [forgets a grant an hour after its revocation](../bugs/checker-keeps-revoked-grants.md). | Right for an acknowledged revoke: the manual of 0.5.0 has the same hour. **Weaker** from an hour after a revoke with an unknown outcome. A product then passed that allows after it has answered `REVOKED`, or that loses a grant which has just allowed a check. The hour of faults was verified with that checker. Restored: `TestVerifyRetentionAfterARevokeWithAnUnknownOutcome`. |
 | The tests of an inactive user under a linked name are deleted with their fix. | Weaker: the present product leaves the linked certificate working. An open bug: `TestKnownIssueInactiveUserLeavesTheLinksOfItsNameWorking` covers a creation, and no test covers a rename. |
 | A corrected `externalId` no longer separates a deleted user. | Weaker: a product passes that keeps two people joined, as the present one does. Stands, because the former assertion [required a wrong allow](../bugs/correction-separates-own-certificate.md). |
 | The announcements in the tests of `earlycommit` have an index. | As strict. Without it, the test of a pair commit would pass for the wrong reason. A new mutant covers an append before the commit index. |

@@ -173,6 +173,9 @@ func (c *checker) findOutrankingGrant(check *Check, before releaseProof) *findin
 			}
 			expected, kind := reason, WrongReason
 			if g.revoked.first <= index {
+				if check.Latest >= c.getRetentionEnd(g) {
+					continue
+				}
 				expected = pb.Reason_REVOKED
 			}
 			if expected == pb.Reason_ALLOWED {
@@ -187,15 +190,15 @@ func (c *checker) findOutrankingGrant(check *Check, before releaseProof) *findin
 	return found
 }
 
-// visitOutrankingGrants calls visit for each identified, matching and certainly
-// retained grant that, unless revoked, gives a higher reason than the check did.
+// visitOutrankingGrants calls visit for each identified and matching grant
+// that, unless revoked, is certainly retained and gives a higher reason than the check did.
 func (c *checker) visitOutrankingGrants(check *Check, visit func(*grant, pb.Reason)) {
 	if check.Reason == pb.Reason_ALLOWED {
 		return
 	}
 	c.visitMatchingGrants(check, func(g *grant) {
 		reason := g.getReasonByTime(check.Earliest, check.Latest)
-		if g.id != "" && check.Latest < c.getRetentionEnd(g) && getPrecedence(reason) > getPrecedence(check.Reason) {
+		if g.id != "" && check.Latest < g.expiresAt+retention && getPrecedence(reason) > getPrecedence(check.Reason) {
 			visit(g, reason)
 		}
 	})

@@ -193,6 +193,7 @@ func (c *checker) inferRevocations() {
 		}
 	})
 	c.scanChecks(func(check *Check) {
+		c.recordAllowedIndex(check)
 		c.visitOutrankingGrants(check, func(g *grant, _ pb.Reason) {
 			if g.creation.effect.last <= check.Index {
 				observe(g, check.Index, check)
@@ -205,6 +206,17 @@ func (c *checker) inferRevocations() {
 		}
 	}
 	c.resolveRevocations()
+}
+
+// recordAllowedIndex updates lastAllowedIndex of the grant that allowed check.
+func (c *checker) recordAllowedIndex(check *Check) {
+	g := c.grantsByID[check.GrantID]
+	if g == nil || check.Reason != pb.Reason_ALLOWED || check.Index < g.revoked.first || check.Index >= g.revoked.last {
+		return
+	}
+	c.inferenceMutex.Lock()
+	defer c.inferenceMutex.Unlock()
+	g.lastAllowedIndex = max(g.lastAllowedIndex, check.Index)
 }
 
 // attributeRevocation narrows the one write that can have revoked g by index, so that its whole cascade is enforced.

@@ -86,6 +86,8 @@ type grant struct {
 	// revoked includes revocations of the subject and of ancestors. revoker proves revoked.last.
 	revoked indexRange
 	revoker describer
+	// lastAllowedIndex is the highest index within revoked at which the grant allowed a check, or 0.
+	lastAllowedIndex uint64
 	// These are set if the grant came from an access request.
 	entitlementID, requestID string
 	// sameKey is the next grant with this subject and resource.

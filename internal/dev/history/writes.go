@@ -297,7 +297,7 @@ func (c *checker) isRetained(g *grant, call Call) bool {
 // getRetentionEnd returns the earliest time at which g can be forgotten, after its expiry or its revocation.
 func (c *checker) getRetentionEnd(g *grant) Time {
 	if g.revoked.first != never {
-		if floor := c.getKnownFloor(g.revoked.first); floor != unknownTime {
+		if floor := c.getKnownFloor(max(g.revoked.first, g.lastAllowedIndex)); floor != unknownTime {
 			return min(g.expiresAt, floor) + retention
 		}
 	}
