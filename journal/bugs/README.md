@@ -464,6 +464,7 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [A node command undid an acknowledged replacement](node-command-undoes-replacement.md)
 - [A new node's directory lacked the files of SCIM and the webhook, without notice](node-directory-lacks-files.md)
 - [On ARM, the nonce against memory images came from clock jitter alone](nonce-without-rndr.md)
+- [Open: SCIM's user of an offboarded, linked sign-in becomes another person](offboarded-link-becomes-another-person.md)
 - [An offboarding at the end of a full log entry panicked](offboarding-exceeds-entry-positions.md)
 - [An offboarding missed a spelling beyond the recorded ones](offboarding-misses-further-spelling.md)
 - [A SCIM offboarding missed a subject that differs in letter case](offboarding-misses-letter-case.md)
