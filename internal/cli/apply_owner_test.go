@@ -111,3 +111,25 @@ func TestApplyReportsAnEntitlementWhoseAuthorHasLeft(t *testing.T) {
 		})
 	}
 }
+
+func TestApplyJudgesAnAuthorByTheRolesAfterTheRun(t *testing.T) {
+	const entitlementFormat = fileHeader +
+		"entitlements: [{name: e, resource: a, actions: read, required_approvals: 0, requesters: {subjects: u0}, max_ttl: %[1]s}]\n"
+	const format = entitlementFormat + "roles: [{role: issuer, subject: author, scopes: [{resource: a, max_ttl: %[1]s}]}]"
+	f := newApplyFixture(t)
+	f.runCommands("role add author issuer --scope a --max-ttl 1d")
+	definition := &pb.Entitlement{Name: "e", Resource: "a", Actions: []string{"read"}, Requesters: &pb.Principals{Subjects: []string{"u0"}}}
+	_, err := f.connectAs("author").CreateEntitlement(t.Context(), &pb.CreateEntitlementRequest{Entitlement: definition, GrantsAtOnce: true})
+	testutil.RequireNoError(t, err)
+	f.applyFile(fmt.Sprintf(entitlementFormat, "2h"), "")
+	f.runCommands("role remove author issuer")
+	f.applyFile(fmt.Sprintf(format, "2h"), "", "+ role")
+	f.applyFile(fmt.Sprintf(format, "1h"), "")
+	f.requestAccess("u0")
+	f.runCommands("check u0 read a")
+
+	f.runCommands("role remove author issuer")
+	f.expectCommand(2, fmt.Sprintf(format, "1h"), "apply -", "role issuer subject=author is omitted")
+	f.applyFile(fmt.Sprintf(format, "1h"), "--restore-revoked", "+ role")
+	f.expectCommand(2, fmt.Sprintf(entitlementFormat, "1h"), "apply - --prune", "entitlement e refuses all requests")
+}

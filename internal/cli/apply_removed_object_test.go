@@ -113,3 +113,36 @@ func TestApplyAfterARestoreReturnsOnlyTheObjectsThatNoAdminHasRemoved(t *testing
 		}
 	}
 }
+
+func TestApplyReturnsAnEntitlementThatOnlyTheReplayHasRevoked(t *testing.T) {
+	const format = fileHeader + "entitlements: [{name: e, resource: a, actions: read, required_approvals: 0, requesters: {subjects: [%s]}}]"
+	// The backup and the last run have the requesters u0 and u1.
+	for name, testCase := range map[string]struct {
+		lostRequesters                       []string
+		isRemovedBefore, isRemovedAfterwards bool
+	}{
+		"reverted widening":          {lostRequesters: []string{"u0, u1, u2", "u0, u1"}},
+		"narrowing":                  {lostRequesters: []string{"u0"}},
+		"lost removal":               {lostRequesters: []string{"u0"}, isRemovedBefore: true},
+		"lost removal after revert":  {lostRequesters: []string{"u0, u1, u2", "u0, u1"}, isRemovedBefore: true},
+		"removal after the recovery": {lostRequesters: []string{"u0, u1, u2"}, isRemovedAfterwards: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, content := newApplyFixture(t), fmt.Sprintf(format, "u0, u1")
+			f.applyFile(content, "")
+			image, removalCount := f.createBackup(), 0
+			for _, requesters := range testCase.lostRequesters {
+				f.applyFile(fmt.Sprintf(format, requesters), "")
+			}
+			if testCase.isRemovedBefore {
+				removalCount = f.removeAuthority()
+			}
+			if f = f.restoreAndReplay(image); testCase.isRemovedAfterwards {
+				removalCount = f.removeAuthority()
+			}
+			plan := f.planFile(content)
+			testutil.RequireEqual(t, "omissions", len(plan.Withheld), removalCount)
+			testutil.RequireEqual(t, "creations", len(plan.Changes), 1-removalCount)
+		})
+	}
+}

@@ -73,16 +73,19 @@ type Result struct {
 
 type application struct {
 	writer Writer
+	plan   *Plan
 	// mutex guards the remaining fields.
 	mutex  sync.Mutex
 	result Result
 	errors errorList
+	// endedMarkerKeys has the markers of the revocations that have ended a record.
+	endedMarkerKeys []string
 }
 
 // Apply sends the writes, and stops at the first step with a failure. A new plan then continues from what has succeeded.
 // When ctx ends, it finishes the batches in progress.
 func (p *Plan) Apply(ctx context.Context, writer Writer) (Result, error) {
-	a := &application{writer: writer}
+	a := &application{writer: writer, plan: p}
 	for _, current := range p.steps {
 		if current.isAtomic {
 			a.sendBatch(ctx, current.writes, true)
@@ -94,6 +97,11 @@ func (p *Plan) Apply(ctx context.Context, writer Writer) (Result, error) {
 			group.Go(func() error { a.sendBatch(ctx, batch, false); return nil })
 		}
 		_ = group.Wait() // The errors are in a.errors.
+	}
+	if a.errors.count > 0 {
+		if err := storeEndedMarkers(context.WithoutCancel(ctx), writer, a.endedMarkerKeys); err != nil {
+			a.errors.addError(0, "the records that this run has ended have no markers, so the next run may omit their items: %w", err)
+		}
 	}
 	return a.result, a.errors.joinErrors()
 }
@@ -144,6 +152,10 @@ func (a *application) sendBatch(ctx context.Context, batch []plannedWrite, isAto
 		case failure == nil && !isPlanned:
 		case failure == nil:
 			a.addSuccess(batch[index].change, result)
+			// A write with a precondition is the only step of an atomic write. One without a match may have followed a revocation by hand.
+			if cmp.Or(cmp.Or(result.GetResults()...), result).GetRemoval().GetMatched() {
+				a.endedMarkerKeys = append(a.endedMarkerKeys, a.plan.endedMarkerKeys[batch[index].write]...)
+			}
 		case failure.Reason == client.ReasonFailedPrecondition && failure.Metadata["field"] == "fence":
 			a.errors.addError(0, "%w", errLockLost)
 			return

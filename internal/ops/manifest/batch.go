@@ -2,11 +2,14 @@ package manifest
 
 import (
 	"context"
+	"slices"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/client"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/model/writekind"
+	"polaris.example/grantd/internal/state/entity"
+	"polaris.example/grantd/internal/state/writes/accesscontrol"
 )
 
 // This file adds to a batch the preconditions and the markers of its writes.
@@ -68,6 +71,22 @@ func revertMarkers(ctx context.Context, writer Writer, batch []plannedWrite, wri
 	if len(request.Writes) == 0 {
 		return nil
 	}
+	return sendMarkerWrites(ctx, writer, request)
+}
+
+// storeEndedMarkers replaces the write of keys in phaseRelease, which a failed run may not have reached.
+func storeEndedMarkers(ctx context.Context, writer Writer, keys []string) error {
+	for chunk := range slices.Chunk(keys, accesscontrol.MaxOwnedItemCount) {
+		request := &pb.BatchWriteRequest{Writes: []*pb.Write{newMarkerWrite(chunk, "", entity.EndedMarker)}}
+		if err := sendMarkerWrites(ctx, writer, request); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// sendMarkerWrites returns the first failure.
+func sendMarkerWrites(ctx context.Context, writer Writer, request *pb.BatchWriteRequest) error {
 	response, err := writer.BatchWrite(ctx, request)
 	for _, result := range response.GetResults() {
 		if failure := apierror.FromProto(result.GetError()); failure != nil {

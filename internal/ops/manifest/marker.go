@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -73,6 +74,7 @@ func (p *planner) hasMovedEnd(rule Item) bool {
 // planMarkers must follow every other part of the plan.
 func (p *planner) planMarkers() {
 	if p.skipsLock = p.state.lacksClock() && p.onlyRemovesAccess(); p.skipsLock {
+		clear(p.endedMarkerKeys) // The cluster can store none without a clock.
 		if p.state.hasFormat6() {
 			creationTracker{p}.planMarkerReleases()
 		}
@@ -115,5 +117,6 @@ func (p *planner) planMarkers() {
 		p.addOwnerWrites(phaseClaim, claims)
 		p.addOwnerWrites(phaseRelease, releases)
 	}
-	p.addOwnerWrites(phaseRelease, map[ownerChange][]string{{"", entity.EndedMarker}: p.endedMarkerKeys})
+	endedKeys := slices.Concat(slices.Collect(maps.Values(p.endedMarkerKeys))...)
+	p.addOwnerWrites(phaseRelease, map[ownerChange][]string{{"", entity.EndedMarker}: endedKeys})
 }

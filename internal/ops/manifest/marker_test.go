@@ -32,8 +32,8 @@ func connectToNewServer(t *testing.T) *client.Client {
 	return connection
 }
 
-// applyItems applies a file with --prune, on the state that editState leaves.
-func applyItems(t *testing.T, connection *client.Client, items string, editState func(*manifest.State)) *manifest.Plan {
+// planItems plans a file with --prune, on the state that editState leaves.
+func planItems(t *testing.T, connection *client.Client, items string, editState func(*manifest.State)) *manifest.Plan {
 	t.Helper()
 	file, err := manifest.ParseFile(strings.NewReader("owner: x\ndefault_ttl: 1d\n"+items), new(importer.Format).ParseTime)
 	testutil.RequireNoError(t, err)
@@ -42,7 +42,13 @@ func applyItems(t *testing.T, connection *client.Client, items string, editState
 	editState(state)
 	plan, err := manifest.NewPlan(state, file.Items, manifest.Options{Owner: file.Owner, Prune: true})
 	testutil.RequireNoError(t, err)
-	_, err = plan.Apply(t.Context(), connection)
+	return plan
+}
+
+func applyItems(t *testing.T, connection *client.Client, items string, editState func(*manifest.State)) *manifest.Plan {
+	t.Helper()
+	plan := planItems(t, connection, items, editState)
+	_, err := plan.Apply(t.Context(), connection)
 	testutil.RequireNoError(t, err)
 	return plan
 }
@@ -74,4 +80,24 @@ func TestObjectsThatARunWithoutAClockHasPrunedCanBeDeclaredAgain(t *testing.T) {
 	applyItems(t, connection, authorityItems, keepState)
 	applyItems(t, connection, "", (*manifest.State).RemoveClock)
 	testutil.RequireEqual(t, "creations", len(applyItems(t, connection, authorityItems, keepState).Changes), 2)
+}
+
+func TestFailedRunMarksOnlyItsOwnRevocationsAtAReplicaThatListsNoCauses(t *testing.T) {
+	const groups = "groups: [{name: g}, {name: h}]\n"
+	const first = groups + "memberships: [{group: g, subject: u0}, {group: g, subject: u1}, {group: g, member_group: h}]"
+	connection, askOldReplica := connectToNewServer(t), func(s *manifest.State) { s.SetFormat5(false) }
+	applyItems(t, connection, first, askOldReplica)
+	// The plan removes u0 and h in an early step, and u1 in the step that the cluster refuses.
+	plan := planItems(t, connection, groups+"memberships: [{group: g, subject: u0, ttl: 1h}, {group: g, member_group: g}]", askOldReplica)
+	_, err := connection.RevokeSubject(t.Context(), &pb.RevokeSubjectRequest{Subject: "u1"})
+	testutil.RequireNoError(t, err)
+	_, err = connection.RemoveMember(t.Context(), &pb.RemoveMemberRequest{Group: "g", MemberGroup: "h"})
+	testutil.RequireNoError(t, err)
+	_, err = plan.Apply(t.Context(), connection)
+	testutil.RequireEqual(t, "the run has failed", err != nil, true)
+
+	plan = applyItems(t, connection, first, askOldReplica)
+	testutil.RequireEqual(t, "omissions", len(plan.Withheld), 2)
+	testutil.RequireEqual(t, "u0 is omitted", strings.Contains(strings.Join(plan.Withheld, ""), "u0"), false)
+	testutil.RequireEqual(t, "creations", len(plan.Changes), 1)
 }

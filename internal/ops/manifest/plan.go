@@ -78,6 +78,8 @@ type Plan struct {
 	supportsFence bool
 	// reportedReuses has the subjects whose reuse Withheld names.
 	reportedReuses map[string]bool
+	// endedMarkerKeys has, by revocation, the markers that must follow it.
+	endedMarkerKeys map[*pb.Write][]string
 }
 
 type planner struct {
@@ -89,9 +91,7 @@ type planner struct {
 	// markers has the values that the plan needs under the keys of entity.NewMarkerKey.
 	markers map[string]string
 	// withheldRecordIDs has the revoked records whose items stay omitted.
-	withheldRecordIDs map[string]bool
-	// endedMarkerKeys has the markers that must follow the plan's revocations.
-	endedMarkerKeys    []string
+	withheldRecordIDs  map[string]bool
 	entitlementUpdates []entitlementUpdate
 	// revokedItemsByDigest caches listRevokedItems.
 	revokedItemsByDigest map[string][]revokedItem
@@ -105,7 +105,9 @@ type planner struct {
 
 func newPlanner(state *State, items []Item, options Options) *planner {
 	p := &planner{
-		Plan:    &Plan{Changes: []*Change{}, AcceptedReuses: map[string]uint64{}, reportedReuses: map[string]bool{}},
+		Plan: &Plan{
+			Changes: []*Change{}, AcceptedReuses: map[string]uint64{}, reportedReuses: map[string]bool{}, endedMarkerKeys: map[*pb.Write][]string{},
+		},
 		Options: options, state: state,
 		itemsByKey: map[string][]Item{}, markers: map[string]string{}, withheldRecordIDs: map[string]bool{},
 	}
@@ -262,8 +264,7 @@ func (p *planner) planDeletions(records []Record) {
 			p.addRevoke(change, record)
 		case *pb.AddMemberRequest:
 			if !p.isRemovedWithGroup(record.Item) {
-				p.addMemberRemoval(getRemovalPhase(spec), change, spec, p.Owner)
-				p.endedMarkerKeys = append(p.endedMarkerKeys, p.state.listEndedMarkerKeys(records...)...)
+				p.addMemberRemoval(getRemovalPhase(spec), change, spec, p.Owner, records...)
 			}
 		default:
 			p.planNamedDeletion(change, record)

@@ -143,13 +143,12 @@ func (p *planner) planMembership(item Item, records []Record) {
 		if p.Owner != "" && p.state.shortensRecord(item, record) {
 			change.precondition = &pb.Precondition{Group: request.Group, Subject: request.Subject, MemberGroup: request.MemberGroup}
 		}
-		p.addMemberRemoval(phaseClear, change, request, p.Owner)
-		p.endedMarkerKeys = append(p.endedMarkerKeys, p.state.listEndedMarkerKeys(records...)...)
+		p.addMemberRemoval(phaseClear, change, request, p.Owner, records...)
 		p.addWrite(phaseAddMember, change, write)
 	}
 }
 
-func (p *planner) addMemberRemoval(target phase, change *Change, member entity.MemberRequest, owner string) {
+func (p *planner) addMemberRemoval(target phase, change *Change, member entity.MemberRequest, owner string, records ...Record) {
 	request := &pb.RemoveMemberRequest{
 		Group:       member.GetGroup(),
 		Subject:     member.GetSubject(),
@@ -157,16 +156,23 @@ func (p *planner) addMemberRemoval(target phase, change *Change, member entity.M
 		Owner:       owner,
 		Reason:      entity.FormatOwnerReason(cmp.Or(owner, p.Owner)),
 	}
-	p.addWrite(target, change, &pb.Write{Operation: &pb.Write_RemoveMember{RemoveMember: request}})
+	p.addRevocation(target, change, &pb.Write{Operation: &pb.Write_RemoveMember{RemoveMember: request}}, records...)
 }
 
 func (p *planner) addRevoke(change *Change, record Record) {
 	request := &pb.RevokeRequest{GrantId: record.ID}
 	if p.Owner != "" {
 		request.Reason = entity.FormatOwnerReason(record.owner)
-		p.endedMarkerKeys = append(p.endedMarkerKeys, p.state.listEndedMarkerKeys(record)...)
 	}
-	p.addWrite(phaseRevoke, change, &pb.Write{Operation: &pb.Write_Revoke{Revoke: request}})
+	p.addRevocation(phaseRevoke, change, &pb.Write{Operation: &pb.Write_Revoke{Revoke: request}}, record)
+}
+
+// addRevocation adds write, which ends records.
+func (p *planner) addRevocation(target phase, change *Change, write *pb.Write, records ...Record) {
+	p.addWrite(target, change, write)
+	if keys := p.state.listEndedMarkerKeys(records...); p.Owner != "" && len(keys) > 0 {
+		p.endedMarkerKeys[write] = keys
+	}
 }
 
 // getGrantContent returns equal texts for two grants that differ only in their validity and their reason.

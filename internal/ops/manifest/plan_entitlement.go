@@ -56,7 +56,7 @@ type entitlementUpdate struct {
 // needsReplacement reports whether no update can turn present into item.
 func (p *planner) needsReplacement(item Item, present *pb.Entitlement) bool {
 	declared, stored := flattenSpec(item.Spec), flattenSpec(present)
-	return p.findRecreatedGroup(present) != "" || revivesEntitlement(p, present) ||
+	return p.findRecreatedGroup(present) != "" || revivesEntitlement(p, item, present) ||
 		!slices.Equal(declared["action_sets"], stored["action_sets"]) ||
 		len(present.ActionSets) > 0 && !slices.Equal(declared["actions"], stored["actions"])
 }

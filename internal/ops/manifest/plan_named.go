@@ -44,7 +44,7 @@ func (p *planner) planNamedItem(item Item, records []Record) {
 		differences := p.compareNamedItem(item, records[0])
 		entitlement, _ := present.(*pb.Entitlement)
 		reportDepartedAuthor(p, item, entitlement)
-		if len(differences) == 0 && p.findRecreatedGroup(entitlement) == "" && !revivesEntitlement(p, entitlement) {
+		if len(differences) == 0 && p.findRecreatedGroup(entitlement) == "" && !revivesEntitlement(p, item, entitlement) {
 			return
 		}
 		// An admin may have given that role to another user of the subject, with other scopes.

@@ -92,8 +92,7 @@ func (p *planner) planTransfers() {
 			change := p.addChange(Adopt, items[0], []Difference{{"owner", []string{record.owner}, []string{p.Owner}}})
 			change.Effect = "ends the former owner's record, and what was delegated through it"
 			if membership, isMembership := record.Spec.(*pb.AddMemberRequest); isMembership {
-				p.addMemberRemoval(phaseTransfer, change, membership, record.owner)
-				p.endedMarkerKeys = append(p.endedMarkerKeys, p.state.listEndedMarkerKeys(record)...)
+				p.addMemberRemoval(phaseTransfer, change, membership, record.owner, record)
 			} else {
 				p.addRevoke(change, record)
 			}
