@@ -39,11 +39,13 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [`--take-ownership` and `--accept-reused-names` undid a revoke by hand](apply-flags-undo-a-revoke.md)
 - [After the floor was lowered, `apply` restored a revoked grant](apply-forgets-revoke-under-wrong-time.md)
 - [`apply -` ignored a signal while it read its input](apply-ignores-signal-on-standard-input.md)
+- [`apply` judged the author of an entitlement by the roles before the run](apply-judges-author-before-the-run.md)
 - [`apply` refused valid JSON](apply-refuses-valid-json.md)
 - [`apply` restored a revoked grant that two items declared with different reasons](apply-restores-grant-declared-twice.md)
 - [`apply` restored a grant to everyone that an admin had revoked](apply-restores-grant-to-everyone.md)
 - [A scheduled `apply` returned a removed role and a revoked entitlement](apply-returns-removed-role.md)
 - [A syntax error named a distant line, or none](apply-syntax-error-names-wrong-line.md)
+- [Partly open: `apply` took a removal by `replay-audit` for one by hand](apply-takes-replay-for-revocation-by-hand.md)
 - [A scheduled `apply` undid a revoke by hand](apply-undoes-revoke-by-hand.md)
 - [The audit archive dropped records at its disk budget](archive-drops-records-at-budget.md)
 - [`audit export --archive` damaged an earlier export](archive-export-damages-earlier-export.md)
@@ -262,6 +264,7 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [An extension after a lowered floor made the replicas diverge](extension-after-lowered-floor.md)
 - [The last approver of an extension could not revoke it](extension-approver-cannot-revoke.md)
 - [An approved extension listed an action that checks refused](extension-lists-lost-action.md)
+- [On nodes of version 0.5.0, a failed `apply` left its own revocations without markers](failed-apply-leaves-revocations-unmarked.md)
 - [An import that failed before its first row forgot later revocations](failed-import-forgets-revocations.md)
 - [Failed mark writes cost a node its Raft ID](failed-mark-write.md)
 - [With failed witnesses, the reported fault tolerance was wrong](failed-witnesses-distort-tolerance.md)
@@ -551,6 +554,7 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [A refused `apply` renewed the grants, but not their deny rule](refused-apply-renews-grant-beyond-deny-rule.md)
 - [A refused `node remove` left its signed retirement in the audit log](refused-removal-leaks-retirement.md)
 - [A refused restore wrote into `log_archive_directory`](refused-restore-changes-log-archive.md)
+- [One refused deny rule also blocked the replacement of a tainted one](refused-rule-blocks-tainted-replacement.md)
 - [One refused write exceeded the audit quota](refused-write-exceeds-audit-quota.md)
 - [After a restore, a user whose name changed in letter case stayed locked out](reinstatement-keeps-other-spelling-refused.md)
 - [A reinstatement also lifted an offboarding](reinstatement-lifts-offboarding.md)

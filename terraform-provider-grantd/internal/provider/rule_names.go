@@ -49,7 +49,7 @@ func (t *ruleNameTracker) claimName(rule manifest.Item) error {
 	if t.addUse(rule.GetKey(), nameClaimed) != nameRead {
 		return newRuleExistsError(rule)
 	}
-	return nil
+	return t.addCreation(&rule)
 }
 
 // addCreation takes a plan without a prior state, and its rule if that has a name in use. Such a plan must be the only one,
@@ -91,7 +91,7 @@ func (r *itemResource) checkRuleName(c comparison, diagnostics *diag.Diagnostics
 	case !isInUse:
 		return r.ruleNames.addCreation(nil)
 	}
-	err := cmp.Or(r.ruleNames.claimName(c.item), r.ruleNames.addCreation(&c.item))
+	err := r.ruleNames.claimName(c.item)
 	if err == nil {
 		diagnostics.AddWarning("The plan creates "+c.item.GetKey()+", which exists",
 			"If this resource is tainted, the rule denies nothing between its destruction and its creation. "+
