@@ -25,7 +25,8 @@ type session struct {
 	// isSingleNode is true with --node.
 	isSingleNode bool
 	// certFile is empty for a caller with a token.
-	certFile    string
+	certFile string
+	// retirements receives what the command learns. It is empty if the deployment directory has a trust record.
 	retirements login.RetirementStore
 }
 
@@ -70,6 +71,9 @@ func (f *connectionFlags) openConfiguredSession(output printer, base client.Conf
 	// The directory can be a copy from before a retirement.
 	record, _ := files.LoadTrustRecord()
 	base.Retirements = append(retirements.LoadRetirements(), record.GetRetirements()...)
+	if record != nil {
+		retirements = login.RetirementStore{}
+	}
 	cluster, err := admin.OpenCluster(base, targets, files)
 	if err != nil {
 		return nil, err
