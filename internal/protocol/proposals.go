@@ -27,7 +27,13 @@ func (l *leadership) handleProposal(from exchange.Identity, proposal *wire.Propo
 		return
 	}
 	l.sequencer.SetNextRounds(l.requestEvidence(proposal))
-	proposal.LatestArrivalUnixNanos = int64(l.getLatestArrivalTime())
+	if arrival := int64(l.getLatestArrivalTime()); arrival != proposal.LatestArrivalUnixNanos {
+		// The leader's own proposal can still wait in the transport's queue for an earlier leader, so it must not change.
+		proposal = &wire.Proposal{
+			OriginIncarnation: proposal.OriginIncarnation, RequestId: proposal.RequestId, Caller: proposal.Caller, Writes: proposal.Writes,
+			Format: proposal.Format, OrderConstraints: proposal.OrderConstraints, LatestArrivalUnixNanos: arrival,
+		}
+	}
 	if !l.sequencer.AdmitProposal(proposal) {
 		refusal := &wire.ProposalRefusal{OriginIncarnation: proposal.OriginIncarnation, RequestId: proposal.RequestId}
 		l.member.sendTo(from.Node, from.RaftID, &wire.Envelope{Body: &wire.Envelope_ProposalRefusal{ProposalRefusal: refusal}})

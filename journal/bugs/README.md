@@ -455,6 +455,7 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [A follower that continued a prefix never filled a gap in its audit archive](new-follower-keeps-audit-gap.md)
 - [A new hire whose name differed only in letter case inherited the leaver's roles](new-hire-in-other-case-inherits-role.md)
 - [A new user with a leaver's name stayed a delegate](new-hire-stays-delegate.md)
+- [In a clock outage, a new leader could crash after changing a proposal that it had sent](new-leader-changes-queued-proposal.md)
 - [A new leader of three voters never committed](new-leader-stalls-three-voters.md)
 - [A new leader that lacked links prolonged a stall by half a second](new-leader-waits-for-old-links.md)
 - [A new kind of denial crashed an older agent](new-reason-crashes-old-agent.md)
