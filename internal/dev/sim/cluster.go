@@ -97,8 +97,8 @@ type cluster struct {
 	scheduler
 	options Options
 	random  *rand.Rand
-	// sentProposals is by sender and recipient.
-	sentProposals map[[2]string]sentProposal
+
+	sentProposals sentProposals
 
 	nodes []*pb.Node
 	// machines[i] runs nodes[i]. staleMachines were replaced, but still run.
@@ -224,8 +224,7 @@ func (c *cluster) verifyMark(m *machine, raftID uint64) {
 
 // verifyRun returns every failure of the run.
 func (c *cluster) verifyRun() error {
-	c.verifySentProposals()
-	return errors.Join(errors.Join(c.failures...), c.history.Verify().Err())
+	return errors.Join(errors.Join(c.failures...), c.sentProposals.verifySizes(), c.history.Verify().Err())
 }
 
 // logRecorder turns a replica's log messages into counts, which show the recovery

@@ -271,7 +271,7 @@ func (p *process) Send(node string, envelope *wire.Envelope) {
 		p.verifySharedView()
 		p.verifyRaftMessage(envelope)
 		p.recordSentLag(envelope)
-		p.cluster.recordSentProposal(p.name, node, envelope)
+		p.cluster.sentProposals.recordProposal(p.name, node, envelope)
 		p.cluster.network.sendEnvelope(p.name, node, envelope)
 	}
 }

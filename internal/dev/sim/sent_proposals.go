@@ -1,28 +1,35 @@
 package sim
 
-import "polaris.example/grantd/internal/wire"
+import (
+	"errors"
 
-// sentProposal is the last proposal that a node has sent to another, with its size at that time.
+	"polaris.example/grantd/internal/wire"
+)
+
+// sentProposals has the last proposal of each sender and recipient. The real transport measures a message when it is queued,
+// and encodes it later, so a message must not change after it was sent.
+type sentProposals map[[2]string]sentProposal
+
+// sentProposal has the size of proposal at the time of sending.
 type sentProposal struct {
 	proposal *wire.Proposal
 	size     int
 }
 
-// recordSentProposal keeps the proposal of envelope, if any. The real transport measures a message when it is queued, and encodes it later.
-func (c *cluster) recordSentProposal(from, to string, envelope *wire.Envelope) {
+func (s *sentProposals) recordProposal(from, to string, envelope *wire.Envelope) {
 	if proposal := envelope.GetProposal(); proposal != nil {
-		if c.sentProposals == nil {
-			c.sentProposals = map[[2]string]sentProposal{}
+		if *s == nil {
+			*s = sentProposals{}
 		}
-		c.sentProposals[[2]string{from, to}] = sentProposal{proposal, proposal.SizeVT()}
+		(*s)[[2]string{from, to}] = sentProposal{proposal, proposal.SizeVT()}
 	}
 }
 
-func (c *cluster) verifySentProposals() {
-	for _, sent := range c.sentProposals {
+func (s *sentProposals) verifySizes() error {
+	for _, sent := range *s {
 		if sent.proposal.SizeVT() != sent.size {
-			c.recordFailure("a proposal has changed after it was sent")
-			return
+			return errors.New("a proposal has changed after it was sent")
 		}
 	}
+	return nil
 }
