@@ -12,6 +12,7 @@
  *
  * The grantors are reduced to what leases.pml proves of a majority: while it honors a lease, nothing is
  * released above the holder's report. Time is reduced to a lease that runs and then has expired.
+ * The replica's own checks show knownReleased at once, and its own report needs no message to complete a release.
  * Each process can stop between any two steps, which includes every pause of either alone.
  * A round is reduced to what quorumround.pml proves: its barrier covers what was released when it was sent.
  * An attempt that the child forwards is a check of leases.pml.
@@ -54,6 +55,9 @@ byte awaitedRound;
 
 #define SIGNAL_CHILD d_step { hasSignal = hasSignal || needsSignal; needsSignal = false }
 
+/* The other holders may all have reported the applied index already. */
+#define RELEASE_BY_OWN_REPORT if :: d_step { released < applied -> released = applied; knownReleased = applied } :: skip fi
+
 inline shareView() {
 #ifdef MUTANT_SIGNAL_BEFORE_SHARING
 	SIGNAL_CHILD;
@@ -88,8 +92,13 @@ active proctype replica() {
 #ifdef MUTANT_REPORT_BEFORE_SHARING
 		reported = applied;
 		shareView()
+#elif defined(MUTANT_OWN_REPORT_BEFORE_SHARING)
+		RELEASE_BY_OWN_REPORT;
+		shareView();
+		reported = applied
 #else
 		shareView();
+		RELEASE_BY_OWN_REPORT;
 		reported = applied
 #endif
 	:: d_step { knownReleased < released && knownReleased < applied -> knownReleased++ }

@@ -25,6 +25,8 @@ func (e leaseEffects) SendAfterSubleases(node string, raftID uint64, envelope *w
 
 func (e leaseEffects) RequestWakeup(now, at time.Duration) { e.node.requestWakeup(now, at) }
 
+func (e leaseEffects) PublishView() { e.node.publishView() }
+
 func (m *raftMember) newExchange() *exchange.Exchange {
 	n := m.node
 	lastIndex, _ := n.disk.GetLogPosition()

@@ -503,6 +503,7 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [A delayed node command restored a retired key](overlapping-node-commands.md)
 - [Five open effects of overload](overload-outlasts-its-cause.md)
 - [A single write of 30 MiB entered the log](oversized-write.md)
+- [A replica showed a write that its check process then missed](own-report-completes-a-release.md)
 - [The removal of an owner's membership detached a pending request](owned-removal-detaches-pending-request.md)
 - [A paced handshake could starve behind those of its host's checks](paced-handshake-starves.md)
 - [An entitlement with a padded name could not be narrowed](padded-entitlement-cannot-be-narrowed.md)

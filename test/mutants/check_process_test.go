@@ -17,6 +17,12 @@ var checkProcessMutants = []mutant{
 		expectedFailure: "sent a message before it shared its view",
 	},
 	{
+		name:            "own report counted before its view is shared",
+		edits:           []edit{{"protocol/exchange/exchange.go", "e.effects.PublishView()", ""}},
+		scenario:        "TestCheckProcessAllowsNoGrantThatItsReplicaHasShownRevoked",
+		expectedFailure: "expected REVOKED and never ALLOWED",
+	},
+	{
 		name: "check process with the clocks of its view",
 		edits: []edit{{sharedViewFile, "view.CheckIndex = checkIndex", `view.CheckIndex, batch.Stamp = checkIndex, clock.Stamp{}
 			readClocks = func() clock.Reading { return s.LeaseSentAt }`}},

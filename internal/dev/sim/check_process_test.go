@@ -35,6 +35,37 @@ func TestCheckProcessOfAPausedReplicaAnswersOnlyUnderItsLease(t *testing.T) {
 	}
 }
 
+// The replica's own report is the last one that the release of a revoke needs. Its thread can stop between its two stores of a view.
+func TestCheckProcessAllowsNoGrantThatItsReplicaHasShownRevoked(t *testing.T) {
+	s := newScenario(t, Options{})
+	writer, lastReporter := s.getLeader(), s.getOthers(s.getLeader())[0]
+	target := s.requireGrant(writer, time.Hour)
+	s.runFor(time.Second)
+	p := lastReporter.process
+	p.renewRights(newCaller(adminSubject))
+	getReason := func(tryChecks func(*protocol.CheckBatch) bool) pb.Reason {
+		batch := &protocol.CheckBatch{Caller: newCaller(adminSubject), Checks: []protocol.Check{{Query: productionQuery}}}
+		if !tryChecks(batch) {
+			return pb.Reason_PENDING
+		}
+		return batch.Checks[0].Decision.Reason
+	}
+	childReasons := map[pb.Reason]int{}
+	p.node.ShareViews(func(view *protocol.View) {
+		if getReason(p.node.TryChecks) == pb.Reason_REVOKED {
+			childReasons[getReason(p.tryInCheckProcess)]++
+		}
+		p.child.source = view
+		p.child.shared, p.child.failure = view.Share()
+	})
+	s.scheduleEvent(150*time.Millisecond, pauseProcess(lastReporter))
+	s.requireRevoke(writer, target)
+	s.runFor(time.Second)
+	if childReasons[pb.Reason_ALLOWED] > 0 || childReasons[pb.Reason_REVOKED] == 0 {
+		t.Errorf("after the replica had answered REVOKED, its check process answered %v, expected REVOKED and never ALLOWED", childReasons)
+	}
+}
+
 func TestCheckProcessRefusesAnExpiredCredential(t *testing.T) {
 	s := newScenario(t, Options{})
 	p, caller := s.getMachine("c1").process, newCaller(adminSubject)

@@ -35,6 +35,8 @@ type Effects interface {
 	SendAfterSubleases(node string, raftID uint64, envelope *wire.Envelope)
 	// RequestWakeup arranges a call of Flush no later than at, on the lease clock.
 	RequestWakeup(now, at time.Duration)
+	// PublishView makes every later check of this replica, in either of its processes, read at GetReadIndex or above.
+	PublishView()
 }
 
 // Config is what an Exchange starts from.
@@ -143,7 +145,12 @@ func (e *Exchange) ObserveTruncation(lastIndex uint64) { e.grantor.ObserveTrunca
 // Flush recomputes the indexes, and sends the progress messages that are due. It reports whether the confirmed round rose.
 func (e *Exchange) Flush(now time.Duration, local Local) (hasConfirmedRound bool) {
 	e.flushedAt = now
+	previousReport := e.reportedIndex
 	e.advanceReport(now, local.ReportLimit)
+	if e.reportedIndex != previousReport {
+		// The own report can complete a release without a message, and the two processes do not get a view at the same instant.
+		e.effects.PublishView()
+	}
 	e.advanceRelease(now, local.Endorsement)
 	e.advanceAcknowledged(now, local.HasPendingWrites)
 	e.reportToVoters(now, local)

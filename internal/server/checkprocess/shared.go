@@ -10,6 +10,7 @@
 // These rules keep its answers linearizable, and spec/checkprocess.pml shows that each is needed:
 //
 //   - The replica stores a view in the page before it sends any message that follows from it, such as a report or the return of a lease.
+//   - It does the same before it counts its own report toward a release, which its own checks would show at once.
 //   - The child loads the view after it has read a check, and reads the clocks after that.
 //   - A check counts only a round that had not been sent as of the first view that the child loaded for it.
 //   - The child holds the replica's lifetime pipe, so the witness sends an exit notice only once both processes have ended.
