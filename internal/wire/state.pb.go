@@ -1576,9 +1576,11 @@ type StoredActivation struct {
 	// The subjects that have been linked to the user since. They belong to its present holder, whoever that is.
 	LaterSubjects []string `protobuf:"bytes,4,rep,name=later_subjects,json=laterSubjects,proto3" json:"later_subjects,omitempty"`
 	// An admin has reinstated the user since. That extends to the earlier holder's other subjects if it has returned.
-	IsReinstated  bool `protobuf:"varint,5,opt,name=is_reinstated,json=isReinstated,proto3" json:"is_reinstated,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsReinstated bool `protobuf:"varint,5,opt,name=is_reinstated,json=isReinstated,proto3" json:"is_reinstated,omitempty"`
+	// The user has taken a suspended subject that was linked to others. Those belong to the earlier holder.
+	JoinsEarlierHolder bool `protobuf:"varint,6,opt,name=joins_earlier_holder,json=joinsEarlierHolder,proto3" json:"joins_earlier_holder,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *StoredActivation) Reset() {
@@ -1642,6 +1644,13 @@ func (x *StoredActivation) GetLaterSubjects() []string {
 func (x *StoredActivation) GetIsReinstated() bool {
 	if x != nil {
 		return x.IsReinstated
+	}
+	return false
+}
+
+func (x *StoredActivation) GetJoinsEarlierHolder() bool {
+	if x != nil {
+		return x.JoinsEarlierHolder
 	}
 	return false
 }
@@ -3636,14 +3645,15 @@ const file_grantd_wire_v1_state_proto_rawDesc = "" +
 	" \x01(\tR\x11offboardedSubject\x1a5\n" +
 	"\aRemoval\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xb0\x01\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xe2\x01\n" +
 	"\x10StoredActivation\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1d\n" +
 	"\n" +
 	"unix_nanos\x18\x02 \x01(\x10R\tunixNanos\x12\x1b\n" +
 	"\thas_ended\x18\x03 \x01(\bR\bhasEnded\x12%\n" +
 	"\x0elater_subjects\x18\x04 \x03(\tR\rlaterSubjects\x12#\n" +
-	"\ris_reinstated\x18\x05 \x01(\bR\fisReinstated\"/\n" +
+	"\ris_reinstated\x18\x05 \x01(\bR\fisReinstated\x120\n" +
+	"\x14joins_earlier_holder\x18\x06 \x01(\bR\x12joinsEarlierHolder\"/\n" +
 	"\x13StoredSuspendedUser\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\"5\n" +
 	"\x18StoredCreatorAppointment\x12\x19\n" +

@@ -1598,6 +1598,16 @@ func (m *StoredActivation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.JoinsEarlierHolder {
+		i--
+		if m.JoinsEarlierHolder {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.IsReinstated {
 		i--
 		if m.IsReinstated {
@@ -3885,6 +3895,9 @@ func (m *StoredActivation) SizeVT() (n int) {
 		}
 	}
 	if m.IsReinstated {
+		n += 2
+	}
+	if m.JoinsEarlierHolder {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -8504,6 +8517,26 @@ func (m *StoredActivation) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsReinstated = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field JoinsEarlierHolder", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.JoinsEarlierHolder = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -30,6 +30,8 @@ var (
 	CorrectedExternalIDsSeparate = newRule(Format6, "CorrectedExternalIDsSeparate")
 	// ChangesOfPersonOffboardLinks suspends the linked subjects of a person whose last active user passes to another person.
 	ChangesOfPersonOffboardLinks = newRule(Format6, "ChangesOfPersonOffboardLinks")
+	// LinksOutlastUncertainty keeps the links of a subject that a user takes in a write that needs a confirmation or changes its person.
+	LinksOutlastUncertainty = newRule(Format6, "LinksOutlastUncertainty")
 	// OldestActivationsAreMerged merges the two oldest unconfirmed activations of a user at the limit, instead of refusing another.
 	OldestActivationsAreMerged = newRule(Format6, "OldestActivationsAreMerged")
 )

@@ -124,6 +124,7 @@ func mergeOldestActivations(e *execution.Context, user *pb.DirectoryEntry) {
 		merged.Rights.Index = next.Index
 		people.PutDormancy(merged)
 	}
+	next.JoinsEarlierHolder = next.JoinsEarlierHolder || oldest.JoinsEarlierHolder
 	next.IsReinstated = next.IsReinstated && oldest.IsReinstated
 	history.UnconfirmedActivations = history.UnconfirmedActivations[1:]
 	e.Directory.PutEntryHistory(user, history)

@@ -64,15 +64,3 @@ func TestKnownIssueUserThatStaysJoinedKeepsALeaversLinkWorking(t *testing.T) {
 	f.RunWrite("admin", `put_directory_entry {entry {kind: USER entry_id: "ann" external_id: "100001" name: "ann" target: "ann" revision: 1}}`)
 	expectKnownIssue(t, "the leaver's certificate is allowed", f.DecideCheck("ann-key", "docs/a").Reason == pb.Reason_ALLOWED)
 }
-
-func TestKnownIssueUserOfAnOffboardedLinkBecomesAnotherPerson(t *testing.T) {
-	f := statetest.NewFixture(t)
-	f.RunWrite("admin", `link_subject {subject: "old" other_subject: "main"}`)
-	putActiveUser(f, "u", "100001", "old", 0)
-	f.RunWrite("admin", `put_directory_entry {entry {kind: USER entry_id: "u" external_id: "100001" name: "old" target: "old" revision: 1}}`)
-	putActiveUser(f, "v", "100002", "main", 0)
-	f.RunWrite("admin", confirmationFormat, "main", "RETURNING")
-	f.IssueGrant("main", time.Hour)
-	f.ExpectWrite("admin", f.NewSuspension("old"), statetest.Succeeded)
-	expectKnownIssue(t, "the linked sign-in is allowed", f.DecideCheck("main", "docs/a").Reason == pb.Reason_ALLOWED)
-}

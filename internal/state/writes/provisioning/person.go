@@ -143,7 +143,12 @@ func listOffboardedLinks(e *execution.Context, user *pb.DirectoryEntry) personNa
 	}
 	people := e.GetPersonTable()
 	// An active user that only a token ID connects to the person does not keep its linked subjects.
-	for _, person := range []*pb.Person{people.FindWholePerson(user.Target, people.FindPerson), people.FindPerson(user.Target)} {
+	scopes := []*pb.Person{people.FindWholePerson(user.Target, people.FindPerson), people.FindPerson(user.Target)}
+	if e.HasRule(migration.LinksOutlastUncertainty) {
+		// Nor does one that an unconfirmed activation separates from user.
+		scopes = append(scopes, findCertainHolder(e, user.Target))
+	}
+	for _, person := range scopes {
 		if len(person.LinkedSubjects) > 0 && !hasOtherActiveUser(e, person, user) {
 			return listNames(e, person.LinkedSubjects)
 		}

@@ -18,6 +18,9 @@ func (p *userPlan) applyEffects(e *execution.Context) {
 	people, wasUnconfirmed := e.GetPersonWriter(), e.GetPersonTable().IsUnconfirmed(p.previous)
 	if p.changesPerson {
 		people.DeleteDormancies(people.ListUserDormancies(p.previous))
+		if slices.ContainsFunc(people.ListUnconfirmedActivations(p.previous), (*wire.StoredActivation).GetJoinsEarlierHolder) {
+			people.MarkUndecided(people.FindPerson(p.previous.Target))
+		}
 	}
 	p.transferSubject(e)
 	var dormantAssignments *wire.StoredAssignments
@@ -133,8 +136,10 @@ func (p *userPlan) storePerson(e *execution.Context, newID string, wasHolderSusp
 			e.GetPersonWriter().PutPerson(other)
 		}
 	}
+	for _, subjects := range p.laterSubjects {
+		recordLaterSubjects(e, []*pb.DirectoryEntry{p.user}, subjects)
+	}
 	for _, other := range p.joinedPeople {
-		recordLaterSubjects(e, []*pb.DirectoryEntry{p.user}, tables.ListPersonSubjects(other))
 		mergePeople(e, person, other)
 	}
 	p.recordSubjectWithOtherUsers(e)

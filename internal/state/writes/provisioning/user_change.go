@@ -52,6 +52,8 @@ type userChange struct {
 	// isReuse means that the subject of user belonged to another person.
 	isReuse     bool
 	uncertainty uncertainty
+	// isSubjectUncertain means that the subject of user may have belonged to another person. isEntryUncertain means that of the entry.
+	isSubjectUncertain, isEntryUncertain bool
 	// offboardedSubject is that of the history before the change.
 	offboardedSubject string
 }
@@ -88,7 +90,7 @@ func (c *userChange) classifyExternalID(e *execution.Context) {
 			c.changesPerson = true
 			history.UserGeneration++
 		} else if !history.NeverActive {
-			c.uncertainty = changedNickname
+			c.uncertainty, c.isEntryUncertain = changedNickname, true
 		}
 	}
 	if history.ClearedExternalId = ""; user.ExternalId == "" {
@@ -115,9 +117,9 @@ func (c *userChange) classifySubject(e *execution.Context) {
 	suspended := cmp.Or(e.Summary.Access.FindSuspendedSpelling(user.Target), user.Target)
 	switch isOffboarded := e.IsSuspendedByProvisioner(suspended, "") && e.GetSubjectHistory(suspended).FormerEntryId == ""; {
 	case isOffboarded || mayHaveFormerUser && (e.Summary.GetDataLossTime() != 0 || e.Summary.Access.IsQuarantined()):
-		c.uncertainty = cmp.Or(c.uncertainty, earlierOffboarding)
+		c.uncertainty, c.isSubjectUncertain = cmp.Or(c.uncertainty, earlierOffboarding), true
 	case mayHaveFormerUser:
-		c.uncertainty = cmp.Or(c.uncertainty, earlierSuspension)
+		c.uncertainty, c.isSubjectUncertain = cmp.Or(c.uncertainty, earlierSuspension), true
 	}
 }
 
@@ -125,7 +127,7 @@ func (c *userChange) classifySubject(e *execution.Context) {
 func (c *userChange) classifyActivation() {
 	isFirst := c.previous.Revision == 0 || c.changesPerson || c.history.NeverActive
 	if c.user.Active && !c.previous.Active && !isFirst {
-		c.uncertainty = cmp.Or(c.uncertainty, reactivatedEntry)
+		c.uncertainty, c.isEntryUncertain = cmp.Or(c.uncertainty, reactivatedEntry), true
 	}
 	c.history.NeverActive = isFirst && !c.user.Active
 }

@@ -22,6 +22,8 @@ type userPlan struct {
 	// joinedPeople are merged into person. If an admin has suspended any of them, mergedNames has the names that are suspended now.
 	joinedPeople []*pb.Person
 	mergedNames  personNames
+	// laterSubjects has, for each merged person, the subjects that certainly belong to the present holder of the user.
+	laterSubjects [][]string
 	// spellingHolders have linked a letter case of the user's subject.
 	spellingHolders []*pb.Person
 	// separatedSubjects belong to the users with which only the former external ID has joined the user.
@@ -92,18 +94,27 @@ func (p *userPlan) planMerges(e *execution.Context) {
 	if p.hasNewExternalIDKey(e) || findsByEveryKey && p.person.PersonId == "" {
 		candidates = append(candidates, e.GetPersonTable().FindPersonByExternalID(p.user))
 	}
-	// An admin can link a subject before SCIM has a user for it.
-	if !p.isReuse && !p.changesPerson && p.uncertainty == noUncertainty {
-		candidates = append(append(candidates, p.subjectHolder), p.spellingHolders...)
-	}
-	joinedCount := 0
-	for _, other := range candidates {
+	firstHolderIndex := len(candidates)
+	candidates = append(candidates, p.listSubjectHolders(e)...)
+	joinedCount, joinsEarlierHolder := 0, false
+	for index, other := range candidates {
 		if other.PersonId == "" || other.PersonId == p.person.PersonId || p.isJoined(other) {
 			continue
 		}
 		count := joinedCount + countPresentSubjects(e, other)
 		if countPresentSubjects(e, p.person)+count <= tables.MaxPersonSubjectCount || findsByEveryKey && p.changesKey() {
 			p.joinedPeople, joinedCount = append(p.joinedPeople, other), count
+			if p.isSubjectUncertain && index >= firstHolderIndex {
+				joinsEarlierHolder = true
+			} else {
+				p.laterSubjects = append(p.laterSubjects, tables.ListPersonSubjects(other))
+			}
+		}
+	}
+	if joinsEarlierHolder {
+		getLatestActivation(p.history).JoinsEarlierHolder = true
+		if !p.isEntryUncertain {
+			p.laterSubjects = append(p.laterSubjects, p.listOwnSubjects(e))
 		}
 	}
 	if findsByEveryKey {
@@ -112,6 +123,21 @@ func (p *userPlan) planMerges(e *execution.Context) {
 	if len(p.joinedPeople) > 0 && hasAdminSuspension(e, p.listKnownSubjects(e), e.Caller.GetSubject()) || p.joinsSuspendedName(e) {
 		p.mergedNames = listNames(e, entity.SortDistinct(append(p.listKnownSubjects(e), tables.ListPersonSubjects(p.person)...)))
 	}
+}
+
+// listSubjectHolders returns the people that p.user joins by its subject, which an admin can link before SCIM has a user for it.
+// With p.isSubjectUncertain they become the earlier holder of its activation, so ConfirmPerson decides whether the link stays.
+func (p *userPlan) listSubjectHolders(e *execution.Context) []*pb.Person {
+	isCertain := !p.changesPerson && p.uncertainty == noUncertainty
+	if p.isReuse || !isCertain && !e.HasRule(migration.LinksOutlastUncertainty) {
+		return nil
+	}
+	holders := append([]*pb.Person{p.subjectHolder}, p.spellingHolders...)
+	if p.changesPerson && !p.isSubjectUncertain {
+		formerID := e.GetPersonTable().FindPerson(p.previous.Target).PersonId
+		return slices.DeleteFunc(holders, func(holder *pb.Person) bool { return holder.PersonId == formerID })
+	}
+	return holders
 }
 
 // joinsSuspendedName reports whether p.person gains a subject that an admin has suspended in any letter case,
@@ -165,12 +191,17 @@ func (p *userPlan) isJoined(person *pb.Person) bool {
 	return slices.ContainsFunc(p.joinedPeople, func(other *pb.Person) bool { return other.PersonId == person.PersonId })
 }
 
-// listKnownSubjects returns the subjects that the holder of p.user had before the change.
-func (p *userPlan) listKnownSubjects(e *execution.Context) []string {
-	subjects := tables.ListPersonSubjects(p.person)
+// listOwnSubjects returns the subjects of p.person that the holder of p.user had before the change.
+func (p *userPlan) listOwnSubjects(e *execution.Context) []string {
 	if p.previous.Revision != 0 && !p.changesPerson {
-		subjects = tables.ListPersonSubjects(findCertainHolder(e, p.previous.Target))
+		return tables.ListPersonSubjects(findCertainHolder(e, p.previous.Target))
 	}
+	return tables.ListPersonSubjects(p.person)
+}
+
+// listKnownSubjects is listOwnSubjects with the subjects of p.joinedPeople.
+func (p *userPlan) listKnownSubjects(e *execution.Context) []string {
+	subjects := p.listOwnSubjects(e)
 	for _, other := range p.joinedPeople {
 		subjects = append(subjects, tables.ListPersonSubjects(other)...)
 	}
