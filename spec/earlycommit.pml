@@ -71,6 +71,18 @@ inline commitEarly(t) {
 	committedEntry = entry[_pid]
 }
 
+/* Raft.ObserveApplied: another voter has applied an entry of this voter's term. Equal hashes mean equal entries. */
+#ifdef MUTANT_NO_APPLIED_HASH
+#define IS_ANNOUNCED (committedEntry != 0)
+#else
+#define IS_ANNOUNCED (committedEntry == entry[_pid])
+#endif
+
+inline commitApplied() {
+	entry[_pid] == term[_pid] && entry[_pid] != 0 && syncedTerm[_pid] == term[_pid] && IS_ANNOUNCED ->
+	assert(committedEntry == entry[_pid])
+}
+
 /* Raft's own commit needs no step, because each voter of its majority can commit early. */
 active [VOTERS] proctype voter() {
 end:
@@ -90,5 +102,6 @@ end:
 	:: d_step { commitEarly(2) }
 	:: d_step { commitEarly(3) }
 	:: d_step { commitEarly(TERMS) }
+	:: d_step { commitApplied() }
 	od
 }

@@ -30,7 +30,7 @@ The table assigns each burst by its time and the steal in it. Only the rows with
 |---|---|---|---|
 | Steal of about 50%, during which c1 also rejoined from an empty disk | 1 | 966,422 | 966,422 |
 | Other seconds with at least 10% steal, mostly during storms | 29 | 73,779 | 25,359 |
-| [A site that lacks the last commit](../bugs/survivor-lacks-last-commit.md) of the leader's lost site, which is an open bug | 3 | 72,419 | 30,626 |
+| [A site that lacks the last commit](../bugs/survivor-lacks-last-commit.md) of the leader's lost site, which was fixed afterwards | 3 | 72,419 | 30,626 |
 | [A storm's writes](#expiry-storms), or its generator | 71 | 41,153 | 8,933 |
 | The failover in the first 2.5 s of a fault | 38 | 11,359 | 1,530 |
 | No cause established. One burst came with a saturated leader, and one with I/O pressure. | 9 | 844 | 560 |

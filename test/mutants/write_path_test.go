@@ -27,6 +27,15 @@ var earlyCommitMutants = []mutant{
 		expectedFailure: `applied another history`,
 	},
 	{
+		name: "only six voters commit what another has applied",
+		edits: []edit{{
+			"protocol/consensus/early_commit.go", "hash == 0 || r.leader != nil",
+			"hash == 0 || r.leader != nil || !earlycommit.UsesPairCommits(r.member.Quorum)",
+		}},
+		scenario:        "TestSurvivorsWithoutTheLastCommitDecideChecksBeforeTheElection",
+		expectedFailure: `site a decided no check`,
+	},
+	{
 		name:            "pair commit without the partner's hash",
 		edits:           []edit{{"protocol/earlycommit/pair.go", " && hash == position.hash", ""}},
 		scenario:        "TestPairCommitNeedsThePartnersCopyOfTheSameEntry",

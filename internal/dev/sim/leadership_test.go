@@ -118,6 +118,9 @@ func TestRepeatedCampaignYieldsToALongerLog(t *testing.T) {
 	runWithSeveralSeeds(t, func(t *testing.T, seed uint64) {
 		s := newScenario(t, Options{Seed: seed, MayFreeze: true})
 		refuser, candidate, firstTerm := s.getMachine("a1"), s.getMachine("c1"), s.getLeader().getStatus().Term
+		// The leader can postpone an append for longer than isolateLeaderAfterAppend waits.
+		s.dropRaftMessages(raftpb.MsgApp, func(path link) bool { return path.to != refuser.name })
+		s.runFor(150 * time.Millisecond)
 		s.isolateLeaderAfterAppend(refuser)
 		// Only c1 may campaign in the next term, and only c1 and a1 in later ones.
 		s.network.intercept = func(path link, envelope *wire.Envelope) bool {

@@ -298,6 +298,7 @@ func TestTripleServesIfAFollowerHasCommittedMoreThanItsNewLeader(t *testing.T) {
 	leader, a1 := s.getLeader(), s.getMachine("a1")
 	successor := s.getOthers(s.getMachines("a1", "a2", "c1", leader.name)...)[0]
 	s.network.intercept = func(path link, envelope *wire.Envelope) bool {
+		removeAppliedHash(path, envelope)
 		isAcknowledgement := path.to == leader.name && (path.from == "a1" || path.from == "c1") && envelope.GetRaft() != nil
 		return isAcknowledgement || path.to == successor.name && envelope.GetConditionalCommit() != nil
 	}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -62,6 +63,14 @@ func TestTransferThatRaftOvertakesIsDiscarded(t *testing.T) {
 	s.expectReasonAt(s.machines, pb.Reason_REVOKED)
 }
 
+// removeAppliedHash is a network.intercept that drops no message. It keeps a voter from committing what another has applied.
+func removeAppliedHash(_ link, envelope *wire.Envelope) bool {
+	if progress := cmp.Or(envelope.GetProgress(), envelope.GetLeaseRequest().GetProgress(), envelope.GetLeaseReply().GetProgress()); progress != nil {
+		progress.AppliedHash = 0
+	}
+	return false
+}
+
 // Only the rejoined voter learns that its swap has ended, and the other two
 // survivors have longer logs. It cannot get their votes, and they lack a
 // majority of the outgoing half, until they learn the commit index from it.
@@ -75,6 +84,7 @@ func TestElectionSucceedsWhenOnlyTheNewVoterHasLeftTheJointMembership(t *testing
 
 	var leaveIndex uint64
 	s.network.intercept = func(path link, envelope *wire.Envelope) bool {
+		removeAppliedHash(path, envelope)
 		message := s.decodeRaftMessage(envelope)
 		hasLaterEntry := false
 		for _, entry := range message.GetEntries() {
@@ -94,7 +104,7 @@ func TestElectionSucceedsWhenOnlyTheNewVoterHasLeftTheJointMembership(t *testing
 	for _, m := range s.getMachines("b1", "b2") {
 		m.killProcess()
 	}
-	s.network.intercept = nil
+	s.network.intercept = removeAppliedHash
 	if slices.ContainsFunc(staleNodes, func(m *machine) bool { return !membership.IsJoint(m.getMembership()) }) {
 		t.Fatal("a survivor in site a has left the joint membership")
 	}

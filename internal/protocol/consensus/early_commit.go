@@ -72,9 +72,9 @@ func (r *Raft) copyToPartner(message *raftpb.Message) {
 }
 
 // ObserveApplied commits the entry that the voter raftID has applied at index, if hash shows that this log has the same one.
-// The partner of a leader that has stopped would otherwise lack the last pair commit, and with it every proof, until the election.
+// A voter that has missed the last commit of a stopped leader would otherwise complete no proof until the election.
 func (r *Raft) ObserveApplied(raftID, index, hash uint64) {
-	if index <= r.appends.metadata.Commit || hash == 0 || r.leader != nil || !earlycommit.UsesPairCommits(r.member.Quorum) {
+	if index <= r.appends.metadata.Commit || hash == 0 || r.leader != nil {
 		return
 	}
 	voter, term := membership.FindMember(r.member.Membership, raftID), r.knownLeader.Term

@@ -3,7 +3,6 @@
 package sim
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -11,8 +10,8 @@ import (
 	"polaris.example/grantd/internal/protocol"
 )
 
-// The last commit of the leader's site reaches site c, but not site a, whose quorum rounds then wait for the index that c1 has applied.
-func TestKnownIssueSurvivorsWithoutTheLastCommitDecideNoCheckUntilTheElection(t *testing.T) {
+// The last commit of the leader's site reaches site c, but not site a, whose quorum rounds then need the index that c1 has applied.
+func TestSurvivorsWithoutTheLastCommitDecideChecksBeforeTheElection(t *testing.T) {
 	const checkDuration = 400 * time.Millisecond
 	s := newScenario(t, Options{Seed: 1, MayFreeze: true, CallersMayFreeze: true, MayRestoreSnapshots: true})
 	s.requireGrant(s.getLeader(), time.Hour)
@@ -31,10 +30,7 @@ func TestKnownIssueSurvivorsWithoutTheLastCommitDecideNoCheckUntilTheElection(t 
 		}
 	}, modeUnary)
 	s.runFor(checkDuration)
-	testutil.ExpectFailure(t, "site a decided no check", func() error {
-		if decidedCounts["a1"]+decidedCounts["a2"] == 0 {
-			return fmt.Errorf("site a decided no check in %s, and c1 decided %d", checkDuration, decidedCounts["c1"])
-		}
-		return nil
-	})
+	if decidedCounts["a1"]+decidedCounts["a2"] == 0 {
+		t.Errorf("site a decided no check in %s, and c1 decided %d", checkDuration, decidedCounts["c1"])
+	}
 }
