@@ -128,6 +128,12 @@ var imageMutants = []mutant{
 		expectedFailure: serviceDoesNotReturn,
 	},
 	{
+		name:            "cold start waits for no distant link",
+		edits:           []edit{{"protocol/recovery/fence.go", "max(timeout, 2*connectTimeout)", "max(timeout, connectTimeout)"}},
+		scenario:        "TestColdStartWaitsForADistantLinkThatIsConnecting",
+		expectedFailure: `a write through the healthy a2 failed`,
+	},
+	{
 		name:            "confirmation reaches one node only",
 		edits:           []edit{{"protocol/recovery/fence.go", "m.effects.ConfirmContinuity(rounds[index].Round)", ""}},
 		scenario:        "TestOneConfirmationEndsAStopOfAThirdMachine",

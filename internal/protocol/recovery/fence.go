@@ -44,7 +44,12 @@ func (m *Machine) canLeaveFence(local Local, leader *wire.RecoveryStatus) bool {
 
 // isAwaitingLinks reports whether the admission of the candidate ID should wait.
 func (m *Machine) isAwaitingLinks(local Local) bool {
-	return local.IsConnecting && m.sequence < m.minSequence+connectTimeout+connectRoundTripCount*local.ExtraDelay
+	timeout := connectTimeout + connectRoundTripCount*local.ExtraDelay
+	if m.candidate.isInColdStart() {
+		// Voters that have all restarted have measured no ExtraDelay. The doubled timeout still ends before attemptTimeout.
+		timeout = max(timeout, 2*connectTimeout)
+	}
+	return local.IsConnecting && m.sequence < m.minSequence+timeout
 }
 
 // HasFencedVoter reports whether some voter says that it is fenced.
