@@ -134,14 +134,24 @@ func (f *applyFixture) createBackup() []byte {
 // restoreAndReplay returns a cluster that has recovered from image, and from the audit export of f.
 func (f *applyFixture) restoreAndReplay(image []byte) *applyFixture {
 	f.Helper()
+	return f.restoreAndReplayAfter(image, func(*applyFixture, func()) {})
+}
+
+// restoreAndReplayAfter calls runBeforeReplay with the restored cluster, and with a function that replays the export once more.
+func (f *applyFixture) restoreAndReplayAfter(image []byte, runBeforeReplay func(*applyFixture, func())) *applyFixture {
+	f.Helper()
 	export := f.expectCommand(0, "", "audit export")
 	export = export[:strings.LastIndex(export, "}\n")+2]
 	server, err := f.server.RestoreBackup(image, slog.New(slog.DiscardHandler))
 	testutil.RequireNoError(f, err)
 	restored := startApplyFixture(f.T, server)
 	connection := restored.connectAs("")
-	_, err = replay.RepeatRevocations(f.Context(), connection, bytes.NewBufferString(export))
-	testutil.RequireNoError(f, err)
+	replayExport := func() {
+		_, err := replay.RepeatRevocations(f.Context(), connection, bytes.NewBufferString(export))
+		testutil.RequireNoError(f, err)
+	}
+	runBeforeReplay(restored, replayExport)
+	replayExport()
 	_, err = connection.AcceptGrants(f.Context(), &pb.AcceptGrantsRequest{RevocationsRepeated: true})
 	testutil.RequireNoError(f, err)
 	return restored

@@ -20,16 +20,3 @@ func TestKnownIssueFirstRunAfterAPruneWithoutAMarkerOmitsTheMember(t *testing.T)
 	f.removeWithoutMarker()
 	f.expectKnownIssue("u0 counts as revoked by hand", len(f.planFile(content).Withheld) > 0)
 }
-
-func TestKnownIssueApplyOmitsARoleWhoseLastScopeTheReplayHasRemoved(t *testing.T) {
-	f := newApplyFixture(t)
-	formatFile := func(scopes string) string {
-		return fileHeader + "roles: [{role: checker, subject: u1, scopes: [" + scopes + "]}]"
-	}
-	f.applyFile(formatFile("a"), "")
-	image := f.createBackup()
-	for _, scopes := range []string{"a, b", "b", "a, b", "a"} {
-		f.applyFile(formatFile(scopes), "")
-	}
-	f.expectKnownIssue("the role counts as revoked by hand", len(f.restoreAndReplay(image).planFile(formatFile("a")).Withheld) > 0)
-}

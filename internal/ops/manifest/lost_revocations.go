@@ -24,21 +24,25 @@ type LostRevocations struct {
 	revokedKeys map[[2]string][]string
 	// markers has, by key, the values of the markers that the lost history has stored for revoked items.
 	markers map[string]string
-	objects lostObjects
+	// releasedKeys has the revokedMarkers that it has released.
+	releasedKeys map[string]bool
+	objects      lostObjects
 }
 
 // NewLostRevocations returns a LostRevocations that knows no record.
 func NewLostRevocations() *LostRevocations {
 	return &LostRevocations{
-		map[string]entity.Tombstone{}, map[string][]string{}, map[[2]string][]string{}, map[string]string{}, newLostObjects(),
+		map[string]entity.Tombstone{}, map[string][]string{}, map[[2]string][]string{}, map[string]string{}, map[string]bool{}, newLostObjects(),
 	}
 }
 
-// RecordLister is the part of a client that lists the records of owners.
+// RecordLister is the part of a client that lists the records and the objects of owners.
 type RecordLister interface {
 	ListOwnedItems(context.Context, *pb.ListOwnedItemsRequest) (*pb.ListOwnedItemsResponse, error)
 	ListGrants(context.Context, *pb.ListGrantsRequest) (*pb.ListGrantsResponse, error)
 	ListMemberships(context.Context, *pb.ListMembershipsRequest) (*pb.ListMembershipsResponse, error)
+	ListRoles(context.Context, *pb.ListRolesRequest) (*pb.ListRolesResponse, error)
+	ListEntitlements(context.Context, *pb.ListEntitlementsRequest) (*pb.ListEntitlementsResponse, error)
 }
 
 // putRecord takes the creation or a renewal of a grant or a membership. For a renewal, creation is nil and owner can be empty.
@@ -156,6 +160,9 @@ func (l *LostRevocations) trackMarkers(request *pb.SetOwnerRequest) {
 			// The lost history releases it after the purge, but the replay revokes the record again.
 		case kind == "":
 			delete(l.markers, key)
+			if request.PreviousOwner == revokedMarker && strings.HasPrefix(key, entity.MarkerKeyPrefix) {
+				l.releasedKeys[key] = true
+			}
 		case strings.HasPrefix(key, entity.MarkerKeyPrefix) &&
 			slices.Contains([]string{revokedMarker, entity.TombstoneMarker, entity.EndedMarker}, kind):
 			l.markers[key] = kind
@@ -163,8 +170,23 @@ func (l *LostRevocations) trackMarkers(request *pb.SetOwnerRequest) {
 	}
 }
 
-// ListWrites returns one write for each marker, so that a later replay of a longer export can skip it.
-func (l *LostRevocations) ListWrites() (writes []*pb.Write) {
+// ListWrites follows the repetition of the removals. It returns one write for each marker, so that a later replay of a longer export
+// can skip it. readLaterEvents returns the cluster's successful changes of owners since the data loss, and in order with them
+// its removals of roles and entitlements, without those that are known to be a replay's.
+func (l *LostRevocations) ListWrites(
+	ctx context.Context, cluster RecordLister, readLaterEvents func() ([]*pb.AuditEvent, error),
+) (writes []*pb.Write, err error) {
+	var isPresent map[string]bool
+	if len(l.objects.isClaimed) > 0 {
+		if isPresent, err = readPresentDigests(ctx, cluster); err != nil {
+			return nil, err
+		}
+	}
+	// In this order, each object that is no longer present has the event of its removal.
+	laterEvents, err := readLaterEvents()
+	if err != nil {
+		return nil, err
+	}
 	markers := maps.Clone(l.markers)
 	for _, keys := range l.revokedKeys {
 		for _, key := range keys {
@@ -174,5 +196,21 @@ func (l *LostRevocations) ListWrites() (writes []*pb.Write) {
 	for _, key := range slices.Sorted(maps.Keys(markers)) {
 		writes = append(writes, newMarkerWrite([]string{key}, "", markers[key]))
 	}
-	return append(writes, l.objects.listWrites()...)
+	return slices.Concat(writes, l.listReleases(laterEvents), l.objects.listWrites(isPresent, laterEvents)), nil
+}
+
+// listReleases returns those of the revokedMarkers that nothing has claimed again, in the lost history or in laterEvents.
+func (l *LostRevocations) listReleases(laterEvents []*pb.AuditEvent) (writes []*pb.Write) {
+	releasedKeys := maps.Clone(l.releasedKeys)
+	for _, event := range laterEvents {
+		for _, key := range event.GetWrite().GetSetOwner().GetItems() {
+			delete(releasedKeys, key)
+		}
+	}
+	for _, key := range slices.Sorted(maps.Keys(releasedKeys)) {
+		if l.markers[key] == "" {
+			writes = append(writes, newMarkerWrite([]string{key}, revokedMarker, ""))
+		}
+	}
+	return writes
 }

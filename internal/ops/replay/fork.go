@@ -92,6 +92,8 @@ type ownHistory struct {
 	lastSequence                           uint64
 	// conditionPuts are the successful puts after the loss.
 	conditionPuts []*pb.PutConditionRequest
+	// markerEvents are the successful changes of owners, and removals of roles and entitlements, after the loss.
+	markerEvents []*pb.AuditEvent
 }
 
 func newOwnHistory() ownHistory {
@@ -167,6 +169,8 @@ func (h *ownHistory) addEventAfterLoss(event *pb.AuditEvent) {
 		h.reinstatedSubjects[write.GetReinstateSubject().GetSubject()] = true
 	case write.GetUpdateEntitlement() != nil:
 		h.updatedEntitlementIDs[event.GetChange().GetEntitlementId()] = true
+	case write.GetSetOwner() != nil, write.GetRemoveRole() != nil, write.GetRevokeEntitlement() != nil:
+		h.markerEvents = append(h.markerEvents, event)
 	case write.GetPutCondition() != nil:
 		h.conditionPuts = append(h.conditionPuts, write.GetPutCondition())
 	case write.GetPutNode() != nil:

@@ -33,7 +33,6 @@ type Cluster interface {
 	GetStatus(context.Context) (*pb.GetStatusResponse, error)
 	ExportAudit(context.Context, *pb.ExportAuditRequest) (*pb.ExportAuditResponse, error)
 	ListDirectoryEntries(context.Context, *pb.ListDirectoryEntriesRequest) (*pb.ListDirectoryEntriesResponse, error)
-	ListEntitlements(context.Context, *pb.ListEntitlementsRequest) (*pb.ListEntitlementsResponse, error)
 	ListDenyRules(context.Context, *pb.ListDenyRulesRequest) (*pb.ListDenyRulesResponse, error)
 	ListConditions(context.Context, *pb.ListConditionsRequest) (*pb.ListConditionsResponse, error)
 	ListGroups(context.Context, *pb.ListGroupsRequest) (*pb.ListGroupsResponse, error)
@@ -85,6 +84,7 @@ func RepeatRevocations(ctx context.Context, cluster Cluster, export io.Reader) (
 	if err := r.trackRestoredSuspensions(ctx); err != nil {
 		return r.report, err
 	}
+	earlierEventCount := len(r.own.markerEvents)
 	writes, err := r.planWrites(ctx)
 	if err != nil {
 		return r.report, err
@@ -95,6 +95,7 @@ func RepeatRevocations(ctx context.Context, cluster Cluster, export io.Reader) (
 		}
 	}
 	for _, runStep := range []func(context.Context) error{
+		func(ctx context.Context) error { return repeatMarkers(ctx, r, earlierEventCount) },
 		r.repeatSubjectChanges, r.recreateActiveUsers, r.finishRenames, r.linkSuspensionsToUsers, r.checkEntitlementAuthors, r.retireVoterKeys,
 		r.retireServerKeys, r.repeatRuleActions,
 	} {
@@ -181,14 +182,6 @@ func readLoweredRecords(ctx context.Context, r *replay, firstLostIndex uint64) e
 	return r.lost.fileItems.ReadLoweredRecords(ctx, r.cluster, firstLostIndex)
 }
 
-// listMarkerWrites returns none in a format without owners, in which apply cannot run.
-func listMarkerWrites(r *replay) []*pb.Write {
-	if !hasFormat(r.status, migration.Format5) {
-		return nil
-	}
-	return r.lost.fileItems.ListWrites()
-}
-
 // planWrites returns the writes that remain to be sent.
 func (r *replay) planWrites(ctx context.Context) ([]*pb.Write, error) {
 	if err := r.addEntriesOfGap(ctx); err != nil {
@@ -239,7 +232,7 @@ func (r *replay) planWrites(ctx context.Context) ([]*pb.Write, error) {
 	byName := r.listRetentionWrites()
 	for _, write := range slices.Concat(
 		userRenames, inactiveUsers, r.lost.revocations, deactivations, formerUsers, inactiveReuses,
-		memberRemovals, groupDeletions, renames, handovers, r.listNodeRemovals(), reversals, listMarkerWrites(r),
+		memberRemovals, groupDeletions, renames, handovers, r.listNodeRemovals(), reversals,
 	) {
 		adaptFields(r.status, write) // An earlier run has executed the adapted write.
 		switch {

@@ -43,6 +43,10 @@ func (c stateCluster) ListEntitlements(_ context.Context, request *pb.ListEntitl
 	return c.NewReader().ListEntitlements(statetest.RecoveryCaller, request)
 }
 
+func (c stateCluster) ListRoles(_ context.Context, request *pb.ListRolesRequest) (*pb.ListRolesResponse, error) {
+	return c.NewReader().ListRoles(statetest.RecoveryCaller, request)
+}
+
 func (c stateCluster) ListGroups(_ context.Context, request *pb.ListGroupsRequest) (*pb.ListGroupsResponse, error) {
 	return c.NewReader().ListGroups(statetest.RecoveryCaller, request)
 }
