@@ -57,19 +57,21 @@ func (f *applyFixture) removeObjectsByID() (removalCount int) {
 }
 
 func TestApplyAfterAReplayOmitsExactlyTheObjectsThatAnAdminHasRemoved(t *testing.T) {
+	testutil.SkipInQuickSuite(t)
 	for name, files := range listObjectHistories() {
-		for _, removal := range []string{"none", "before the replay", "by name before the replay", "after the replay"} {
-			if removal == "by name before the replay" && name != "recreated entitlement" {
-				continue
+		t.Run(name, func(t *testing.T) {
+			lost, removals := newApplyFixture(t), []string{"none", "before the replay", "after the replay"}
+			if name == "recreated entitlement" {
+				removals = append(removals, "by name before the replay")
 			}
-			t.Run(fmt.Sprintf("%s, removal: %s", name, removal), func(t *testing.T) {
-				f, removalCount := newApplyFixture(t), 0
-				f.applyFile(files[0], "")
-				image := f.createBackup()
-				for _, content := range files[1:] {
-					f.applyFile(content, "--prune")
-				}
-				f = f.restoreAndReplayAfter(image, func(restored *applyFixture, replayExport func()) {
+			lost.applyFile(files[0], "")
+			image := lost.createBackup()
+			for _, content := range files[1:] {
+				lost.applyFile(content, "--prune")
+			}
+			for _, removal := range removals {
+				removalCount := 0
+				f := lost.restoreAndReplayAfter(image, func(restored *applyFixture, replayExport func()) {
 					switch removal {
 					case "before the replay":
 						removalCount = restored.removeObjectsByID()
@@ -82,12 +84,12 @@ func TestApplyAfterAReplayOmitsExactlyTheObjectsThatAnAdminHasRemoved(t *testing
 					removalCount = f.removeObjectsByID()
 				}
 				plan := f.planFile(files[len(files)-1])
-				testutil.RequireEqual(t, "omissions", len(plan.Withheld), removalCount)
+				testutil.RequireEqual(t, fmt.Sprintf("omissions (removal: %s)", removal), len(plan.Withheld), removalCount)
 				_, err := plan.Apply(t.Context(), f.server)
 				testutil.RequireNoError(t, err)
-				testutil.RequireEqual(t, "objects after the run", f.removeObjectsByID(), 1-removalCount)
-			})
-		}
+				testutil.RequireEqual(t, fmt.Sprintf("objects after the run (removal: %s)", removal), f.removeObjectsByID(), 1-removalCount)
+			}
+		})
 	}
 }
 

@@ -20,3 +20,14 @@ func TestKnownIssueFirstRunAfterAPruneWithoutAMarkerOmitsTheMember(t *testing.T)
 	f.removeWithoutMarker()
 	f.expectKnownIssue("u0 counts as revoked by hand", len(f.planFile(content).Withheld) > 0)
 }
+
+func TestKnownIssueReplayOmitsARestoredItemWhoseRevokedRecordWasPurged(t *testing.T) {
+	f := newApplyFixture(t)
+	const content = fileHeader + "grants: [{subject: u0, resource: a, actions: read}]"
+	f.applyFile(content, "")
+	f.runCommands("revoke-subject u0")
+	image := f.createBackup()
+	f.purgeRevokedRecords()
+	f.applyFile(content, "--restore-revoked")
+	f.expectKnownIssue("the grant counts as revoked by hand", len(f.restoreAndReplay(image).planFile(content).Withheld) > 0)
+}

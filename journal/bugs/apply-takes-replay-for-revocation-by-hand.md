@@ -1,10 +1,9 @@
-# Partly open: `apply` took a removal by `replay-audit` for one by hand
+# `apply` confused the removals of `replay-audit` with those by hand
 
-Found by a model that tested the fixes for version 0.6.0.
+Found by a model that tested the fixes for version 0.6.0. Another found the wrong allows after the replay while it wrote the test.
 
-- **Symptom.** After a backup, a file added a requester to an entitlement and was reverted. After the restore and the replay, the entitlement was gone, and the unchanged file omitted it as revoked by hand.
-- **Cause.** The replay repeats a narrowing update as a revocation. It kept the marker of the backup's declaration, which says that the entitlement has existed.
-- **Fix.** If the lost history has narrowed an entitlement and has not revoked it afterwards, the replay also releases the markers that the lost runs have superseded.
-- **Still open.** A role is omitted if lost runs have removed all the scopes that it has in the backup, and the file declares exactly those again. The export does not show whether a role outlasts the replay. If it does, a release of its marker would let `apply` undo a later removal by hand.
-- **Test.** `TestApplyReturnsAnEntitlementThatOnlyTheReplayHasRevoked`. `TestKnownIssueApplyOmitsARoleWhoseLastScopeTheReplayHasRemoved` is expected to fail.
-- **Cost.** One write of the replay for each such marker. As for the other markers that it releases, the replay cannot notice a revocation of that entitlement between the restore and the replay.
+- **Symptom.** After a restore and a replay, `apply` omitted an entitlement or a role that only the replay had removed. Conversely, it created one again if lost runs had changed it, and an admin had removed it after the restore, before or after the replay.
+- **Cause.** A marker says that an object has existed under a declaration. The replay chose the markers from the export alone, which shows neither whether an object outlasts the replay nor what an admin has removed since the restore. A first fix released more markers, and so caused one of the wrong allows.
+- **Fix.** The replay writes the markers after its removals, and first lists the roles and the entitlements and reads the cluster's own audit log. An object that exists, or that an admin has removed since the data loss, keeps its markers and gets that of its last lost declaration. Only an object that the replay has removed loses them.
+- **Test.** `TestApplyAfterAReplayOmitsExactlyTheObjectsThatAnAdminHasRemoved` and `TestApplyReturnsAnEntitlementThatOnlyTheReplayHasRevoked`.
+- **Cost.** A replay lists the roles and the entitlements once. An admin's removal can equal the replay's own. So if a replay is interrupted between its removals and its markers, the next one takes the removal of an entitlement or of a whole role for an admin's, and `apply` needs `--restore-revoked`.

@@ -19,6 +19,3 @@ func (s *State) SetFormat5(listsCauses bool) {
 
 // RemoveClock makes s what a replica answers during a clock outage.
 func (s *State) RemoveClock() { s.status.Interval, s.status.Ready = nil, false }
-
-// RemoveReuses makes s what a replica of version 0.5.0 answers about reused subjects.
-func (s *State) RemoveReuses() { clear(s.reuseIndexesBySubject) }

@@ -1,12 +1,15 @@
 package manifest_test
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"testing"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/ops/manifest"
+	"polaris.example/grantd/internal/state/entity"
 )
 
 func TestKnownIssueRoleThatWasPrunedWithoutAClockInFormat5IsOmitted(t *testing.T) {
@@ -22,27 +25,47 @@ func TestKnownIssueRoleThatWasPrunedWithoutAClockInFormat5IsOmitted(t *testing.T
 	})
 }
 
-func TestKnownIssueReplicaThatListsNoReusesLetsANewHireGetTheLeaversRole(t *testing.T) {
-	connection := connectToNewServer(t)
-	createUser := func(id string) *pb.Write {
-		entry := &pb.DirectoryEntry{Kind: pb.DirectoryEntry_USER, EntryId: id, ExternalId: id, Name: "u1", Target: "u1", Active: true}
-		return &pb.Write{Operation: &pb.Write_PutDirectoryEntry{PutDirectoryEntry: &pb.PutDirectoryEntryRequest{Entry: entry}}}
-	}
-	_, err := connection.AddRole(t.Context(), &pb.RoleRequest{Role: "provisioner", Subject: "test-server:admin"})
-	testutil.RequireNoError(t, err)
-	request := &pb.DeprovisionRequest{Kind: pb.DirectoryEntry_USER, EntryId: "first"}
-	deletion := &pb.Write{Operation: &pb.Write_Deprovision{Deprovision: request}}
-	for _, write := range []*pb.Write{createUser("first"), deletion, createUser("second")} {
-		response, err := connection.BatchWrite(t.Context(), &pb.BatchWriteRequest{Writes: []*pb.Write{write}})
-		testutil.RequireNoError(t, err)
-		testutil.RequireEqual(t, "error", response.Results[0].GetError().GetMessage(), "")
-	}
-	const items = "roles: [{role: admin, subject: u1}]"
-	testutil.RequireEqual(t, "omissions at a new replica", len(applyItems(t, connection, items, func(*manifest.State) {}).Withheld), 1)
-	plan := applyItems(t, connection, items, (*manifest.State).RemoveReuses)
-	testutil.ExpectFailure(t, "the new hire gets the role", func() error {
+// expectWrongCreation marks a known issue in which plan creates what it must omit.
+func expectWrongCreation(t *testing.T, plan *manifest.Plan) {
+	t.Helper()
+	testutil.ExpectFailure(t, "the plan creates", func() error {
 		if len(plan.Changes) > 0 {
-			return errors.New("the new hire gets the role")
+			return errors.New("the plan creates " + plan.Changes[0].Key)
+		}
+		return nil
+	})
+}
+
+func TestKnownIssueOldReplicaHidesAReuseWhoseLeaverHasLeftTheAuditLog(t *testing.T) {
+	address := startServer(t)
+	connection, keepState := connectToAddress(t, address), func(*manifest.State) {}
+	runWrites(t, connection, provisionerWrite, formatUserWrite("first", "first", "u1", 0), deletionWrite)
+	status, err := connection.GetStatus(t.Context())
+	testutil.RequireNoError(t, err)
+	runWrites(t, connection, formatUserWrite("second", "second", "u1", 0))
+	testutil.RequireEqual(t, "omissions at a new replica", len(planItems(t, connection, leaverItems, keepState).Withheld), 1)
+	expectWrongCreation(t, planItems(t, connectThroughOldReplica(t, address, status.AppliedIndex+1), leaverItems, keepState))
+}
+
+// A plan for format 5 has no fence, so the cluster executes its batch whoever has the lock by then.
+func TestKnownIssueDelayedBatchOfFormat5FollowsTheTakeoverOfItsLock(t *testing.T) {
+	connection := connectToNewServer(t)
+	ctx, cancel := context.WithCancel(t.Context())
+	plan, err := manifest.NewLock(connection, "x", func() {}).AcquireWithPlan(ctx, func() (*manifest.Plan, error) {
+		return planItems(t, connection, leaverItems, func(s *manifest.State) { s.SetFormat5(true) }), nil
+	})
+	cancel() // This ends the heartbeat, as a stalled connection does.
+	testutil.RequireNoError(t, err)
+	page, err := connection.ListOwnedItems(t.Context(), &pb.ListOwnedItemsRequest{})
+	testutil.RequireNoError(t, err)
+	lock := page.Items[0]
+	testutil.RequireEqual(t, "the owned item", lock.Item, entity.NewLockKey("x"))
+	runWrites(t, connection, fmt.Sprintf(`set_owner {items: %q previous_owner: %q owner: "other-run"}`, lock.Item, lock.Owner))
+
+	_, err = plan.Apply(t.Context(), connection)
+	testutil.ExpectFailure(t, "the delayed batch has succeeded", func() error {
+		if err == nil {
+			return errors.New("the delayed batch has succeeded")
 		}
 		return nil
 	})

@@ -15,21 +15,32 @@ import (
 	"polaris.example/grantd/internal/ops/manifest"
 )
 
-func connectToNewServer(t *testing.T) *client.Client {
+func listenOnLoopback(t *testing.T) net.Listener {
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	testutil.RequireNoError(t, err)
+	return listener
+}
+
+func startServer(t *testing.T) (grpcAddress string) {
 	server, err := testserver.New(slog.New(slog.DiscardHandler))
 	testutil.RequireNoError(t, err)
-	var listeners [2]net.Listener
-	for index := range listeners {
-		listeners[index], err = new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
-		testutil.RequireNoError(t, err)
-	}
+	grpcListener, httpListener := listenOnLoopback(t), listenOnLoopback(t)
 	ctx, cancel := context.WithCancel(t.Context())
 	isStopped := make(chan struct{})
-	go func() { _ = server.Serve(ctx, listeners[0], listeners[1]); close(isStopped) }()
-	connection, err := client.New(client.Config{Endpoints: []client.Endpoint{{Address: listeners[0].Addr().String()}}, Plaintext: true})
+	go func() { _ = server.Serve(ctx, grpcListener, httpListener); close(isStopped) }()
+	t.Cleanup(func() { cancel(); <-isStopped })
+	return grpcListener.Addr().String()
+}
+
+func connectToAddress(t *testing.T, address string) *client.Client {
+	connection, err := client.New(client.Config{Endpoints: []client.Endpoint{{Address: address}}, Plaintext: true})
 	testutil.RequireNoError(t, err)
-	t.Cleanup(func() { _ = connection.Close(); cancel(); <-isStopped })
+	t.Cleanup(func() { _ = connection.Close() })
 	return connection
+}
+
+func connectToNewServer(t *testing.T) *client.Client {
+	return connectToAddress(t, startServer(t))
 }
 
 // planItems plans a file with --prune, on the state that editState leaves.

@@ -68,6 +68,11 @@ func revivesEntitlement(p *planner, item Item, stored *pb.Entitlement) bool {
 
 // reportDepartedAuthor takes the stored object of item, or nil. The end of an author's rights counts as a revocation by hand.
 func reportDepartedAuthor(p *planner, item Item, stored *pb.Entitlement) {
+	// The state for a plan without an owner has no roles.
+	if refusal := p.state.refusalsByKey[item.GetKey()]; refusal != "" && p.Owner == "" && !p.needsReplacement(item, stored) {
+		p.Warnings = append(p.Warnings, fmt.Sprintf("%s refuses all requests: the %s; remove the resource, or replace it with -replace",
+			item.GetKey(), refusal))
+	}
 	if author := findDepartedAuthor(p, item, stored); author != "" && p.Owner != "" && !p.needsReplacement(item, stored) {
 		p.Withheld = append(p.Withheld, fmt.Sprintf("line %d: %s refuses all requests, because its author %q may no longer issue it; "+
 			"remove the item, or give --restore-revoked to replace it", item.Line, item.GetKey(), author))

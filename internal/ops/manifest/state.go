@@ -72,7 +72,9 @@ type State struct {
 	formerMembersByGroup map[string][]*pb.Membership
 	// entitlementKeysByGroup has the entitlements that name each stored group.
 	entitlementKeysByGroup map[string][]string
-	suspendedSubjects      map[string]bool
+	// refusalsByKey says why an entitlement refuses all requests.
+	refusalsByKey     map[string]string
+	suspendedSubjects map[string]bool
 	// anyCaseSuspensions has, in lower case, the subjects whose suspension applies to all their spellings.
 	anyCaseSuspensions map[string]bool
 	// unconfirmedSubjects has, in lower case, the subjects that wait for "grantd person confirm".
@@ -105,7 +107,7 @@ func newState() *State {
 		provisionedKeys: map[string]bool{}, emptiedKeys: map[string]bool{}, endedRecordsByKey: map[string][]Record{},
 		foreignRecordsByKey: map[string][]Record{}, foreignMembersByGroup: map[string][]Item{}, sharedSetKeys: map[string]bool{},
 		foreignEndedRecordsByKey: map[string][]Record{}, tombstonesByDigest: map[string][]entity.Tombstone{},
-		memberlessKeys: map[string]bool{},
+		memberlessKeys: map[string]bool{}, refusalsByKey: map[string]string{},
 	}
 }
 
@@ -409,6 +411,7 @@ func (r *stateReader) readEntitlements(ctx context.Context, name string) error {
 		r.mutex.Lock()
 		for _, entitlement := range page.Entitlements {
 			r.state.addSpec(Entitlement, entitlement)
+			r.state.refusalsByKey[newNamedKey(Entitlement, entitlement.Name)] = page.Refusals[entitlement.Name]
 			for _, group := range listStoredGroups(entitlement) {
 				r.state.entitlementKeysByGroup[group] = append(r.state.entitlementKeysByGroup[group], newNamedKey(Entitlement, entitlement.Name))
 			}

@@ -66,11 +66,16 @@ func (r *stateReader) readSubjects(ctx context.Context, items []Item) error {
 			break
 		}
 	}
-	return r.readDirectory(ctx, pb.DirectoryEntry_USER, subjects, func(response *pb.ListDirectoryEntriesResponse) {
+	var users []*pb.DirectoryEntry
+	if err := r.readDirectory(ctx, pb.DirectoryEntry_USER, subjects, func(response *pb.ListDirectoryEntriesResponse) {
+		users = append(users, response.Entries...)
 		for _, reuse := range response.Reuses {
 			r.state.reuseIndexesBySubject[reuse.Subject] = reuse.Index
 		}
-	})
+	}); err != nil {
+		return err
+	}
+	return r.searchReuses(ctx, items, users)
 }
 
 // readSharedObjects reads which groups of owner SCIM manages, and whether others' records depend on what owner no longer declares.
