@@ -1012,8 +1012,10 @@ type StoredSuspension struct {
 	IgnoresCase bool `protobuf:"varint,4,opt,name=ignores_case,json=ignoresCase,proto3" json:"ignores_case,omitempty"`
 	// From format 5, for an admin's suspension: tokens with one of these IDs are refused under any subject.
 	UserIdDigests [][]byte `protobuf:"bytes,5,rep,name=user_id_digests,json=userIdDigests,proto3" json:"user_id_digests,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// From format 6: the subject is linked to a user that has never been active. An active user of its person ends the suspension.
+	AwaitsActivation bool `protobuf:"varint,6,opt,name=awaits_activation,json=awaitsActivation,proto3" json:"awaits_activation,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *StoredSuspension) Reset() {
@@ -1079,6 +1081,13 @@ func (x *StoredSuspension) GetUserIdDigests() [][]byte {
 		return x.UserIdDigests
 	}
 	return nil
+}
+
+func (x *StoredSuspension) GetAwaitsActivation() bool {
+	if x != nil {
+		return x.AwaitsActivation
+	}
+	return false
 }
 
 // StoredSpellings has the subjects with an uppercase letter and one lowercase form that hold grants or have made requests.
@@ -3587,13 +3596,14 @@ const file_grantd_wire_v1_state_proto_rawDesc = "" +
 	"\x12created_unix_nanos\x18\x1d \x01(\x10R\x10createdUnixNanos\x12\x1c\n" +
 	"\tcondition\x18  \x01(\tR\tcondition\x121\n" +
 	"\x14inherited_conditions\x18! \x03(\tR\x13inheritedConditions\x12\x14\n" +
-	"\x05owner\x18( \x01(\tR\x05owner\"\xd0\x01\n" +
+	"\x05owner\x18( \x01(\tR\x05owner\"\xfd\x01\n" +
 	"\x10StoredSuspension\x12%\n" +
 	"\x0eby_provisioner\x18\x01 \x01(\bR\rbyProvisioner\x12 \n" +
 	"\vprovisioner\x18\x02 \x01(\tR\vprovisioner\x12(\n" +
 	"\x10began_in_format4\x18\x03 \x01(\bR\x0ebeganInFormat4\x12!\n" +
 	"\fignores_case\x18\x04 \x01(\bR\vignoresCase\x12&\n" +
-	"\x0fuser_id_digests\x18\x05 \x03(\fR\ruserIdDigests\"\xaf\x01\n" +
+	"\x0fuser_id_digests\x18\x05 \x03(\fR\ruserIdDigests\x12+\n" +
+	"\x11awaits_activation\x18\x06 \x01(\bR\x10awaitsActivation\"\xaf\x01\n" +
 	"\x0fStoredSpellings\x12F\n" +
 	"\tspellings\x18\x01 \x03(\v2(.grantd.wire.v1.StoredSpellings.SpellingR\tspellings\x1aT\n" +
 	"\bSpelling\x12\x18\n" +

@@ -950,6 +950,16 @@ func (m *StoredSuspension) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AwaitsActivation {
+		i--
+		if m.AwaitsActivation {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if len(m.UserIdDigests) > 0 {
 		for iNdEx := len(m.UserIdDigests) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.UserIdDigests[iNdEx])
@@ -3636,6 +3646,9 @@ func (m *StoredSuspension) SizeVT() (n int) {
 			l = len(b)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.AwaitsActivation {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7014,6 +7027,26 @@ func (m *StoredSuspension) UnmarshalVT(dAtA []byte) error {
 			m.UserIdDigests = append(m.UserIdDigests, make([]byte, postIndex-iNdEx))
 			copy(m.UserIdDigests[len(m.UserIdDigests)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsActivation", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AwaitsActivation = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

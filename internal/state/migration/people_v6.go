@@ -32,6 +32,9 @@ var (
 	ChangesOfPersonOffboardLinks = newRule(Format6, "ChangesOfPersonOffboardLinks")
 	// LinksOutlastUncertainty keeps the links of a subject that a user takes in a write that needs a confirmation or changes its person.
 	LinksOutlastUncertainty = newRule(Format6, "LinksOutlastUncertainty")
+	// InactiveUsersSuspendLinks suspends the links of a subject that an inactive user takes, and those of an inactive user
+	// that neither a link nor an external ID connects to an active one of its person.
+	InactiveUsersSuspendLinks = newRule(Format6, "InactiveUsersSuspendLinks")
 	// OldestActivationsAreMerged merges the two oldest unconfirmed activations of a user at the limit, instead of refusing another.
 	OldestActivationsAreMerged = newRule(Format6, "OldestActivationsAreMerged")
 )

@@ -103,10 +103,19 @@ func (w PolicyWriter) PutSuspension(subject string, isByProvisioner bool, provis
 			suspension.BeganInFormat4 = suspension.BeganInFormat4 && !t.Summary.Access.IsQuarantined()
 		}
 		suspension.ByProvisioner, suspension.Provisioner = isByProvisioner && canEndSuspension(provisioner, suspension), provisioner
+		suspension.AwaitsActivation = false
 		t.putValue(newSuspensionKey(subject), suspension)
 		t.Directory.RecordSuspendedUser(t.findExternalID(subject), subject)
 	} else if !isByProvisioner || !wasSuspended {
 		t.putValue(newSuspensionKey(subject), &wire.StoredSuspension{ByProvisioner: isByProvisioner})
+	}
+}
+
+// SetAwaitsActivation sets that field of the suspension of subject, which must exist.
+func (w PolicyWriter) SetAwaitsActivation(subject string, awaitsActivation bool) {
+	if suspension := w.transaction.GetSuspension(subject); suspension.AwaitsActivation != awaitsActivation {
+		suspension.AwaitsActivation = awaitsActivation
+		w.transaction.putValue(newSuspensionKey(subject), suspension)
 	}
 }
 

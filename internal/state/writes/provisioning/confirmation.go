@@ -98,7 +98,7 @@ func confirmReturn(e *execution.Context, user *pb.DirectoryEntry) {
 		deactivateAssignments(e, user.Target)
 	} else if user.Active {
 		restoreAfterReinstatement(e, user.Target)
-		for _, subject := range holder.LinkedSubjects {
+		for _, subject := range listAdmissibleLinks(e, holder, user) {
 			reinstateAsProvisioner(e, subject)
 		}
 	}

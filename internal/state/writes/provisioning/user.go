@@ -36,7 +36,7 @@ func keepUnattributedSuspension(e *execution.Context, user *pb.DirectoryEntry) {
 }
 
 func deprovisionUser(e *execution.Context, user *pb.DirectoryEntry, keepsEntry bool) *apierror.Error {
-	variants, links := findCaseVariants(e, user), listOffboardedLinks(e, user)
+	variants, links := findCaseVariants(e, user), listDeactivatedLinks(e, user)
 	subjects := append([]string{user.Target}, variants.subjects...)
 	if refusal := cmp.Or(e.Summary.CheckNotLastAdmin(append(links.listSubjects(), subjects...)...),
 		variants.checkNotRecoverySubject(e), links.checkNotRecoverySubject(e), links.checkPositions(e)); refusal != nil {
@@ -77,10 +77,12 @@ func deleteUser(e *execution.Context, user *pb.DirectoryEntry) {
 	}
 }
 
-// suspendAsProvisioner skips a suspended subject, which has nothing to end.
+// suspendAsProvisioner records no event for a suspended subject, which has nothing to end.
 func suspendAsProvisioner(e *execution.Context, subject string) {
 	if !e.Summary.Access.IsSuspended(subject) {
 		recordSuspension(e, subject, provisioningReason, true, "")
+	} else {
+		e.Policy.SetAwaitsActivation(subject, false)
 	}
 }
 

@@ -48,6 +48,9 @@ func (p *userPlan) applyEffects(e *execution.Context) {
 	if p.uncertainty != noUncertainty {
 		people.IndexUnconfirmedPerson(people.FindPerson(p.user.Target))
 	}
+	if e.HasRule(migration.InactiveUsersSuspendLinks) && (p.user.Active && !p.previous.Active || p.changesKey()) {
+		reinstateStagedLinks(e, p.user)
+	}
 	if p.user.Active {
 		p.admitUser(e)
 	}
@@ -71,6 +74,7 @@ func (p *userPlan) endFormerAccess(e *execution.Context) {
 	}
 	p.formerVariants.endAccess(e)
 	p.offboardedNames.suspendAsProvisioner(e)
+	p.stagedNames.suspendUntilActivation(e)
 	if p.changesSubject {
 		e.Directory.ReleaseSubject(previous)
 		p.formerVariants.releaseName(e, previous)

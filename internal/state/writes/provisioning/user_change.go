@@ -116,6 +116,7 @@ func (c *userChange) classifySubject(e *execution.Context) {
 	}
 	suspended := cmp.Or(e.Summary.Access.FindSuspendedSpelling(user.Target), user.Target)
 	switch isOffboarded := e.IsSuspendedByProvisioner(suspended, "") && e.GetSubjectHistory(suspended).FormerEntryId == ""; {
+	case e.GetSuspension(suspended).AwaitsActivation: // No user has had the subject.
 	case isOffboarded || mayHaveFormerUser && (e.Summary.GetDataLossTime() != 0 || e.Summary.Access.IsQuarantined()):
 		c.uncertainty, c.isSubjectUncertain = cmp.Or(c.uncertainty, earlierOffboarding), true
 	case mayHaveFormerUser:

@@ -1,7 +1,6 @@
 package provisioning
 
 import (
-	"cmp"
 	"slices"
 
 	pb "polaris.example/grantd/api/grantdv1"
@@ -28,10 +27,10 @@ func (p *userPlan) listSeparatedSubjects(e *execution.Context) []string {
 	}
 	var own, others []string
 	for _, subject := range p.person.DirectorySubjects {
-		switch entryID := cmp.Or(getUser(e, subject).EntryId, e.GetSubjectHistory(subject).FormerEntryId); {
-		case entryID == p.user.EntryId:
+		switch user := findUserOfName(e, users, subject); {
+		case user.GetEntryId() == p.user.EntryId:
 			own = append(own, subject)
-		case slices.ContainsFunc(users, func(user *pb.DirectoryEntry) bool { return user.EntryId == entryID }):
+		case user != nil:
 			others = append(others, subject)
 		default:
 			return nil // A provider can rename a user by a creation and a deletion, so a deleted user may be an earlier account of either.
@@ -40,10 +39,8 @@ func (p *userPlan) listSeparatedSubjects(e *execution.Context) []string {
 	if len(others) == 0 {
 		return nil
 	}
-	links := people.ListLinks(p.person)
-	if slices.ContainsFunc(links, func(link tables.Link) bool {
-		return !hasSubject(e, p.person, link[0]) || !hasSubject(e, p.person, link[1])
-	}) {
+	links, areKnown := listKnownLinks(e, p.person)
+	if !areKnown {
 		return nil
 	}
 	own, others = followLinks(e, p.person, own, links), followLinks(e, p.person, others, links)
@@ -53,21 +50,12 @@ func (p *userPlan) listSeparatedSubjects(e *execution.Context) []string {
 	return others
 }
 
-// listSeparatedLinks returns the linked subjects of each part of p.person that the separation leaves without an active user.
-// Until then, an active user of the other part has kept them from being offboarded.
-func (p *userPlan) listSeparatedLinks(e *execution.Context) (names personNames) {
-	if len(p.separatedSubjects) == 0 {
-		return nil
-	}
-	others, own := splitPerson(e, p.person, p.separatedSubjects)
-	isOtherActive := hasOtherActiveUser(e, others, p.user)
-	if !isOtherActive && p.user.Active {
-		return listNames(e, others.LinkedSubjects)
-	}
-	if isOtherActive && !p.user.Active && !p.joinsActiveUser(e) {
-		return listNames(e, own.LinkedSubjects)
-	}
-	return nil
+// listKnownLinks returns the links of person. areKnown is false if one is not stored, or names a subject that has left person.
+func listKnownLinks(e *execution.Context, person *pb.Person) (links []tables.Link, areKnown bool) {
+	links = e.GetPersonTable().ListLinks(person)
+	return links, !slices.ContainsFunc(links, func(link tables.Link) bool {
+		return !hasSubject(e, person, link[0]) || !hasSubject(e, person, link[1])
+	})
 }
 
 // followLinks returns the subjects of person that are among subjects, or that a chain of links connects to one of them.

@@ -34,6 +34,8 @@ type userPlan struct {
 	endedSubjects                   []string
 	offboardedNames                 personNames
 	formerVariants, presentVariants caseVariants
+	// stagedNames are suspended until their person has an active user.
+	stagedNames personNames
 	// reusedSubjects lose their rights for good, and those of dormantNames wait for an admin.
 	reusedSubjects []string
 	dormantNames   []dormantName
@@ -78,12 +80,7 @@ func (p *userPlan) planPerson(e *execution.Context) {
 	}
 	p.separatedSubjects = p.listSeparatedSubjects(e)
 	p.planMerges(e)
-	if p.previous.Active && (!p.user.Active || p.changesPerson && e.HasRule(migration.ChangesOfPersonOffboardLinks)) {
-		p.offboardedNames = listOffboardedLinks(e, p.previous)
-	}
-	if e.HasRule(migration.ChangesOfPersonOffboardLinks) {
-		p.offboardedNames = append(p.offboardedNames, p.listSeparatedLinks(e)...)
-	}
+	planLinkSuspensions(e, p)
 }
 
 // planMerges finds the other people that the new external ID or the new subject of p.user shows to be the same.
@@ -269,8 +266,8 @@ func (p *userPlan) listSubjectsOfExternalID(e *execution.Context) []string {
 
 // checkEffects returns the reason why the plan cannot be applied, or nil.
 func (p *userPlan) checkEffects(e *execution.Context) *apierror.Error {
-	refusedSubjects := slices.Concat(p.endedSubjects, p.formerVariants.subjects, p.presentVariants.subjects,
-		p.offboardedNames.listSubjects(), p.mergedNames.listSubjects())
+	suspendedNames := slices.Concat(p.offboardedNames, p.stagedNames, p.mergedNames)
+	refusedSubjects := slices.Concat(p.endedSubjects, p.formerVariants.subjects, p.presentVariants.subjects, suspendedNames.listSubjects())
 	for _, name := range p.dormantNames {
 		refusedSubjects = append(append(refusedSubjects, name.subject), name.variants.subjects...)
 	}
@@ -278,7 +275,7 @@ func (p *userPlan) checkEffects(e *execution.Context) *apierror.Error {
 		refusedSubjects = slices.Insert(refusedSubjects, 0, p.user.Target)
 	}
 	refusal := cmp.Or(e.Summary.CheckNotLastAdmin(refusedSubjects...),
-		p.formerVariants.checkNotRecoverySubject(e), p.offboardedNames.checkNotRecoverySubject(e), p.mergedNames.checkNotRecoverySubject(e))
+		p.formerVariants.checkNotRecoverySubject(e), suspendedNames.checkNotRecoverySubject(e))
 	if p.user.Active && !p.previous.Active && len(p.history.UnconfirmedActivations) > maxUnconfirmedActivationCount &&
 		!e.HasRule(migration.OldestActivationsAreMerged) {
 		refusal = cmp.Or(refusal, apierror.NewForField(apierror.LimitExceeded, "entry.active",
@@ -290,7 +287,7 @@ func (p *userPlan) checkEffects(e *execution.Context) *apierror.Error {
 			`the person of %s would have %d subjects, and the limit is %d; correct the external ID, or first run "grantd person unlink"`,
 			model.Quote(p.user.Target), tables.MaxPersonSubjectCount+p.excessSubjectCount, tables.MaxPersonSubjectCount))
 	}
-	refusal = cmp.Or(refusal, slices.Concat(p.offboardedNames, p.mergedNames).checkPositions(e))
+	refusal = cmp.Or(refusal, suspendedNames.checkPositions(e))
 	if !p.user.Active || p.inheritsSuspension {
 		refusal = cmp.Or(refusal, p.presentVariants.checkNotRecoverySubject(e))
 	}
