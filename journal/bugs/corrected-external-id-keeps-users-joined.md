@@ -7,4 +7,4 @@
 - **Not separated:** with a deleted user, an unconfirmed activation, a link to a subject that has left the person, or a link from before format 6, the state does not show to which user each subject belongs. A wrong guess would let someone approve their own request. The same holds for a linked user with another external ID, for which no fix was tried.
 - **Undone:** separating a deleted user that had existed beside the corrected one. That [let a certificate approve its holder's request](correction-separates-own-certificate.md).
 - **Cost:** up to 16 stored links for a person.
-- **Tests:** `TestCorrectedExternalIDSeparatesUsersThatNoAdminHasLinked`, `TestCorrectedExternalIDSeparatesUsersWithTheirLinkedSubjects`, `TestLinksOutlastARenameAndAnEarlierCorrection`, `TestCorrectedExternalIDKeepsADeletedUserAndItsLinks`.
+- **Tests:** `TestCorrectedExternalIDSeparatesUsersThatNoAdminHasLinked`, `TestCorrectedExternalIDSeparatesUsersWithTheirLinkedSubjects`, `TestLinksOutlastARenameAndAnEarlierCorrection`, `TestCorrectedExternalIDKeepsADeletedUserAndItsLinks`. `TestKnownIssueUsersStayOnePersonAfterACorrection` is expected to fail.

@@ -1,6 +1,8 @@
-# Open: a corrected `externalId` suspends the certificate of a user who has not started yet
+# A corrected `externalId` left the certificate of a user who had not started yet suspended
 
-- **Found by:** a model that tested the [offboarding after a correction](correction-leaves-leavers-certificate.md), which causes it.
-- **Symptom:** a user that was created inactive has a linked certificate, and shares its `externalId` with an active user by mistake. The correction suspends the certificate, and the first activation does not reinstate it.
-- **Why it is open:** the record of such suspensions was [undone](inactive-user-leaves-links-working.md). The offboarding stays, because a leaver's working certificate is worse, and `reinstate-subject` repairs this case.
-- **Test:** `TestKnownIssueFirstActivationLeavesASeparatedLinkSuspended`
+- **Found by:** a model that tested the [offboarding after a correction](correction-leaves-leavers-certificate.md), which caused it.
+- **Symptom:** a user that was created inactive had a linked certificate, and shared its `externalId` with an active user by mistake. The correction suspended the certificate, and the first activation did not reinstate it.
+- **Cause:** only a confirmation reinstated linked subjects, and a first activation needs none.
+- **Fix:** if no user of the certificate has been active, its suspension is [marked to end with an activation](inactive-user-leaves-links-working.md).
+- **Cost:** none.
+- **Test:** `TestLinkedSubjectIsSuspendedWhileItsUsersAreInactive`.

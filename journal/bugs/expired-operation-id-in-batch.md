@@ -15,3 +15,4 @@
   A replica that replays its own log after the upgrade has no hash to compare with, and executes the write.
 - **Tests:** `TestExpiredLaterIDHasOneEffectWhetherOrNotItsOutcomeIsReclaimed`, `TestConstraintsWithOldIDsAreOmittedWhileEarlierVersionsCanApplyThem`,
   `TestReplayGivesAmbiguousWritesTheOutcomesThatTheClusterHad` and `TestResultsDoNotDependOnBatchingReclamationOrRestarts`.
+  `TestKnownIssueReplayOfTheOwnLogExecutesAWriteThatAnEarlierVersionRefused` is expected to fail.

@@ -8,4 +8,4 @@ An earlier model's review had listed both, and an independent model tester of th
   The cost is availability: by default, all tokens are refused from 4 to 5 minutes into an outage of the provider. Before, they worked until their expiry.
 - **Reboots.** A reboot during an outage still lost the keys at once. The file now also has a lower bound of the fetch's time, from the replica's confirmed time bounds, so their age is known once the rebooted replica has such bounds again.
   Only the replica writes the file, and its check process reads it after each failed fetch. Fetching the keys from a peer was rejected, because it needs a protocol and trusts one peer's keys.
-- **Test.** `TestKeysSurviveARestartUntilTheirMaximumAge`, `TestKeysSurviveARebootOnceTheClusterBoundsTheirAge`.
+- **Test.** `TestKeysSurviveARestartUntilTheirMaximumAge`, `TestKeysSurviveARebootOnceTheClusterBoundsTheirAge`. `TestKnownIssueValidTokenIsRefusedDuringALongOutageOfTheProvider` is expected to fail.

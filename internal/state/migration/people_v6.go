@@ -31,9 +31,10 @@ var (
 	// ChangesOfPersonOffboardLinks suspends the linked subjects of a person whose last active user passes to another person.
 	ChangesOfPersonOffboardLinks = newRule(Format6, "ChangesOfPersonOffboardLinks")
 	// LinksOutlastUncertainty keeps the links of a subject that a user takes in a write that needs a confirmation or changes its person.
+	// A reactivation under a suspended subject makes the assigned groups dormant.
 	LinksOutlastUncertainty = newRule(Format6, "LinksOutlastUncertainty")
 	// InactiveUsersSuspendLinks suspends the links of a subject that an inactive user takes, and those of an inactive user
-	// that neither a link nor an external ID connects to an active one of its person.
+	// that neither a link nor an external ID connects to an active one of its person. A suspension that a user inherits covers its new links.
 	InactiveUsersSuspendLinks = newRule(Format6, "InactiveUsersSuspendLinks")
 	// OldestActivationsAreMerged merges the two oldest unconfirmed activations of a user at the limit, instead of refusing another.
 	OldestActivationsAreMerged = newRule(Format6, "OldestActivationsAreMerged")

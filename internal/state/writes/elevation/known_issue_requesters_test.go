@@ -72,3 +72,20 @@ func TestKnownIssueChangeOfTeamAfterAnExpiryVoidsAnApproval(t *testing.T) {
 	f.ExpectWrite("carol", f.NewApproval(request), statetest.Succeeded)
 	expectWrongDecision(f, "dave", "orders", pb.Reason_NO_GRANT)
 }
+
+// The expired membership is reclaimed after an hour, so nothing shows that the other team followed it without a gap.
+func TestKnownIssueExpiryOverAnHourBeforeTheLastApprovalVoidsAnApproval(t *testing.T) {
+	f := newTwoTeamsFixture(t, migration.LatestFormat, 0)
+	f.RunWrite("admin", membershipFormat, "dba", "bob", 60)
+	f.RunWrite("admin", membershipFormat, "engineers", "carol", 86400)
+	f.RunWrite("admin", `create_entitlement {entitlement {name: "orders" resource: "orders" actions: "read"
+		requesters {subjects: "dave"} approvers {stored_groups: "engineers"} required_approvals: 2 approval_timeout {seconds: 86400}}}`)
+	request := f.ExpectWrite("dave", f.NewRequest("orders"), statetest.Succeeded).Request
+	f.ExpectWrite("bob", f.NewApproval(request), statetest.Succeeded)
+	f.RunWrite("admin", membershipFormat, "sre", "bob", 86400)
+	for range 4 {
+		f.AdvanceTime(time.Hour)
+	}
+	f.ExpectWrite("carol", f.NewApproval(request), statetest.Succeeded)
+	expectWrongDecision(f, "dave", "orders", pb.Reason_NO_GRANT)
+}

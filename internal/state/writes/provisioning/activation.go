@@ -90,7 +90,7 @@ func (p *userPlan) planDormancy(e *execution.Context) {
 		names = append(names, personName{p.user.Target, findCaseVariants(e, p.user)})
 	}
 	for _, name := range names {
-		p.dormantNames = append(p.dormantNames, dormantName{name, getLatestActivation(p.history), p.uncertainty})
+		p.dormantNames = append(p.dormantNames, dormantName{name, getLatestActivation(p.history), p.getDormancyCause(e)})
 	}
 }
 

@@ -146,3 +146,26 @@ func TestActivationUnderALinkedNameKeepsTheLink(t *testing.T) {
 		})
 	}
 }
+
+func TestInheritedSuspensionCoversTheLinksOfTheNewSubject(t *testing.T) {
+	f := statetest.NewFixture(t)
+	putActiveUser(f, "u", "ann", "ann@example.com", 0)
+	f.ExpectWrite("admin", f.NewSuspension("ann@example.com"), statetest.Succeeded)
+	f.RunWrite("admin", linkFormat, "ann.lee@example.com", "ann-key")
+	putActiveUser(f, "v", "ann", "ann.lee@example.com", 0)
+	expectSuspension(f, "ann-key", true)
+	f.ExpectWrite("admin", f.NewReinstatement("ann.lee@example.com"), statetest.Succeeded)
+	expectSuspension(f, "ann-key", false)
+}
+
+func TestReactivationUnderAnOffboardedLinkMakesGroupsDormant(t *testing.T) {
+	f := statetest.NewFixture(t)
+	f.ProvisionUser(1)
+	f.RunWrite("admin", linkFormat, "dana", "main")
+	f.RunWrite("scim", statetest.Deactivation)
+	f.RunWrite("scim", statetest.PutUserFormat, "u", "main", 2)
+	expectSuspension(f, "main", false)
+	testutil.RequireEqual(t, "assigned group count", len(f.OpenTables().GetAssignments("u").Groups), 0)
+	f.RunWrite("admin", confirmationFormat, "main", "RETURNING")
+	testutil.RequireEqual(t, "assigned group count of the confirmed user", len(f.OpenTables().GetAssignments("u").Groups), 1)
+}

@@ -24,7 +24,7 @@ func (p *userPlan) applyEffects(e *execution.Context) {
 	}
 	p.transferSubject(e)
 	var dormantAssignments *wire.StoredAssignments
-	if p.uncertainty.makesGroupsDormant(e) {
+	if p.getDormancyCause(e).makesGroupsDormant(e) {
 		dormantAssignments = e.GetAssignments(p.user.EntryId)
 	}
 	p.storeEntry(e, p.changesPerson || dormantAssignments != nil)

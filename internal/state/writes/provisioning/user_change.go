@@ -133,6 +133,14 @@ func (c *userChange) classifyActivation() {
 	c.history.NeverActive = isFirst && !c.user.Active
 }
 
+// getDormancyCause is c.uncertainty, unless an uncertain subject hides that the entry is reactivated too.
+func (c *userChange) getDormancyCause(e *execution.Context) uncertainty {
+	if c.isEntryUncertain && c.uncertainty != changedNickname && e.HasRule(migration.LinksOutlastUncertainty) {
+		return reactivatedEntry
+	}
+	return c.uncertainty
+}
+
 // mayBeTraceOfFormerUser reports whether subject has a suspension that can be all that
 // remains of a user: one that format 2 renamed or deleted, or that a data loss removed.
 func mayBeTraceOfFormerUser(e *execution.Context, subject string) bool {

@@ -117,7 +117,8 @@ func (p *userPlan) planMerges(e *execution.Context) {
 	if findsByEveryKey {
 		p.excessSubjectCount = p.countExcessSubjects(e)
 	}
-	if len(p.joinedPeople) > 0 && hasAdminSuspension(e, p.listKnownSubjects(e), e.Caller.GetSubject()) || p.joinsSuspendedName(e) {
+	if len(p.joinedPeople) > 0 && (hasAdminSuspension(e, p.listKnownSubjects(e), e.Caller.GetSubject()) ||
+		e.HasRule(migration.InactiveUsersSuspendLinks) && p.isSuspendedUnderAnotherSubject(e)) || p.joinsSuspendedName(e) {
 		p.mergedNames = listNames(e, entity.SortDistinct(append(p.listKnownSubjects(e), tables.ListPersonSubjects(p.person)...)))
 	}
 }
