@@ -118,7 +118,8 @@ func listDeactivatedLinks(e *execution.Context, user *pb.DirectoryEntry) personN
 		return names
 	}
 	person := e.GetPersonTable().FindPerson(user.Target)
-	return listNames(e, findOrphanedPart(e, person, listUsersAfterChange(e, person, user.EntryId, user.ExternalId, false), user).LinkedSubjects)
+	users := listUsersAfterChange(e, person, user.EntryId, user.ExternalId, false)
+	return listNames(e, findOrphanedPart(e, person, users, user).LinkedSubjects)
 }
 
 // listCorrectedLinks returns what listOrphanedLinks gains by the new external ID of p.user.

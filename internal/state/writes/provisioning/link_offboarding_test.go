@@ -9,7 +9,8 @@ import (
 	"polaris.example/grantd/internal/state/statetest"
 )
 
-// runDirectorySteps runs steps of the form "VERB NAME [VALUE]". A user is named by its first subject, and VALUE follows "10000" in an external ID.
+// runDirectorySteps runs steps of the form "VERB NAME [VALUE]".
+// A user is named by its first subject, and VALUE follows "10000" in an external ID.
 func runDirectorySteps(f *statetest.Fixture, steps string) {
 	f.Helper()
 	users := map[string]*pb.DirectoryEntry{}
