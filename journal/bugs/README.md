@@ -115,6 +115,7 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [In a clock outage, a leader with a broken link never handed over](clock-outage-keeps-unlinked-leader.md)
 - [Checks stop after a freeze of all machines, or without time servers](clock-refusal-names-no-action.md)
 - [A cold start trusted a reduction that an earlier cold start had ended](cold-start-counts-ended-reduction.md)
+- [A cold start at distant sites did not wait for a link, and two faults then prevented an election](cold-start-omits-distant-link.md)
 - [A command without the deployment directory accepted a replaced machine's key](command-forgets-retirements.md)
 - [Commands gave up within seconds while the first name server was silent](commands-give-up-on-slow-dns.md)
 - [Commands reported files as written before their renames were durable](commands-report-unsynced-renames.md)
@@ -468,7 +469,7 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [A node command undid an acknowledged replacement](node-command-undoes-replacement.md)
 - [A new node's directory lacked the files of SCIM and the webhook, without notice](node-directory-lacks-files.md)
 - [On ARM, the nonce against memory images came from clock jitter alone](nonce-without-rndr.md)
-- [Open: SCIM's user of an offboarded, linked sign-in becomes another person](offboarded-link-becomes-another-person.md)
+- [SCIM's user of an offboarded, linked sign-in became another person](offboarded-link-becomes-another-person.md)
 - [An offboarding at the end of a full log entry panicked](offboarding-exceeds-entry-positions.md)
 - [An offboarding missed a spelling beyond the recorded ones](offboarding-misses-further-spelling.md)
 - [A SCIM offboarding missed a subject that differs in letter case](offboarding-misses-letter-case.md)
@@ -673,6 +674,7 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [A revoked certificate spent its subject's memory, and wrote to the log](revoked-certificate-spends-resources.md)
 - [Revoked delegations kept another subject's wildcard shapes](revoked-delegations-keep-shapes.md)
 - [After a data loss, a revoked grant returned under another ID](revoked-grant-returns-under-another-id.md)
+- [While a nested tenant had no role, the outer tenant's issuer joined its groups](role-removal-exposes-nested-tenant.md)
 - [A rolling update of the Helm chart could cost the quorum](rolling-update-costs-quorum.md)
 - [A rotated peer key voided `saved_mark_beyond_restore`](rotated-key-voids-saved-mark.md)
 - [A rotation of all keys left a gap in the log of `backup follow`](rotation-leaves-gap-in-followers-log.md)
@@ -792,7 +794,7 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [A person read the reason for their own offboarding](subject-reads-offboarding-reason.md)
 - [A subject's revocation stayed stored after its grants were purged](subject-revocation-outlives-purge.md)
 - [A subordinate authority escaped its scope by sending its own certificate](subordinate-authority-scope.md)
-- [After the loss of the leader's site, another site decides no check until the election](survivor-lacks-last-commit.md)
+- [After the loss of the leader's site, another site decided no check until the election](survivor-lacks-last-commit.md)
 - [A person stayed admitted after it had gained a suspended name](suspended-name-joins-admitted-person.md)
 - [A person that gained a suspended name in another letter case kept its access](suspended-spelling-joins-admitted-person.md)
 - [Open: a suspension from before the upgrade stays exact](suspension-from-format3-is-exact.md)

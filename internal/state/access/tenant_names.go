@@ -20,12 +20,16 @@ type TenantNames struct {
 	SeparatesNestedPrefixes bool
 	// scopeCountsByPrefix counts, for each name prefix, the bindings that have it with each resource pattern.
 	scopeCountsByPrefix shardedMap[string, map[string]int]
-	// longerPrefixes lists the present name prefixes that start with a key. The values of both maps are replaced, never modified.
+	// formerScopesByPrefix lists the resource patterns that a binding with each name prefix has lost, in ascending order.
+	// The groups of that prefix can still have grants in them.
+	formerScopesByPrefix shardedMap[string, []string]
+	// longerPrefixes lists the keys of both maps that start with a key. The values of all three are replaced, never modified.
 	longerPrefixes shardedMap[string, []string]
 }
 
 func (n *TenantNames) markShared() {
 	n.scopeCountsByPrefix.markShared()
+	n.formerScopesByPrefix.markShared()
 	n.longerPrefixes.markShared()
 }
 
@@ -58,6 +62,7 @@ func (n *TenantNames) CanListName(permission *Permission, name string, belongsTo
 
 // CheckNewPrefix refuses to bind a new prefix with patterns if it starts with that of a tenant whose scopes do not cover them.
 // The new tenant would get groups and action sets of the other one, with their grants. field names the request's prefix.
+// A prefix can always get its former scopes back.
 func (n *TenantNames) CheckNewPrefix(field, prefix string, patterns []string) *apierror.Error {
 	if prefix == "" || len(n.scopeCountsByPrefix.getValue(prefix)) > 0 {
 		return nil
@@ -67,7 +72,9 @@ func (n *TenantNames) CheckNewPrefix(field, prefix string, patterns []string) *a
 		for pattern := range n.scopeCountsByPrefix.getValue(shorter) {
 			outer.Patterns = append(outer.Patterns, model.NewPattern(pattern))
 		}
-		position := slices.IndexFunc(patterns, func(pattern string) bool { return !outer.Covers(model.NewPattern(pattern)) })
+		position := slices.IndexFunc(patterns, func(pattern string) bool {
+			return !outer.Covers(model.NewPattern(pattern)) && !slices.Contains(n.formerScopesByPrefix.getValue(prefix), pattern)
+		})
 		if len(outer.Patterns) > 0 && position >= 0 {
 			return apierror.NewForField(apierror.FailedPrecondition, field,
 				"the prefix %s would take groups and action sets from the prefix %s, none of whose scopes covers %s; "+
@@ -78,19 +85,27 @@ func (n *TenantNames) CheckNewPrefix(field, prefix string, patterns []string) *a
 	return nil
 }
 
-// listForeignPrefixes returns the prefixes that start with one of holder's, and that have a scope which holder does not cover.
+// listForeignPrefixes returns the prefixes that start with one of holder's, and that have or had a scope which holder does not cover.
 func (n *TenantNames) listForeignPrefixes(holder *Permission) (foreign []string) {
+	isUncovered := func(pattern string) bool { return !holder.Covers(model.NewPattern(pattern)) }
 	for _, prefix := range holder.NamePrefixes {
 		for _, longer := range n.longerPrefixes.getValue(prefix) {
-			for pattern := range n.scopeCountsByPrefix.getValue(longer) {
-				if !slices.Contains(holder.NamePrefixes, longer) && !holder.Covers(model.NewPattern(pattern)) {
-					foreign = append(foreign, longer)
-					break
-				}
+			patterns := slices.AppendSeq(slices.Clone(n.formerScopesByPrefix.getValue(longer)), maps.Keys(n.scopeCountsByPrefix.getValue(longer)))
+			if !slices.Contains(holder.NamePrefixes, longer) && slices.ContainsFunc(patterns, isUncovered) {
+				foreign = append(foreign, longer)
 			}
 		}
 	}
 	return foreign
+}
+
+// AddFormerScope records that a binding has lost the scope pattern with the name prefix prefix.
+func (n *TenantNames) AddFormerScope(prefix, pattern string) {
+	patterns := n.formerScopesByPrefix.getValue(prefix)
+	if position, isKnown := slices.BinarySearch(patterns, pattern); !isKnown {
+		n.formerScopesByPrefix.setValue(prefix, slices.Insert(slices.Clone(patterns), position, pattern))
+		n.indexPrefix(prefix)
+	}
 }
 
 // replaceScopes counts the scopes of one binding as next in place of previous.
@@ -119,22 +134,26 @@ func (n *TenantNames) replaceScopes(previous, next []*pb.RoleScope) {
 }
 
 func (n *TenantNames) setScopeCounts(prefix string, counts map[string]int) {
-	wasPresent, isPresent := len(n.scopeCountsByPrefix.getValue(prefix)) > 0, len(counts) > 0
-	if isPresent {
+	if len(counts) > 0 {
 		n.scopeCountsByPrefix.setValue(prefix, counts)
 	} else {
 		n.scopeCountsByPrefix.deleteKey(prefix)
 	}
-	if wasPresent == isPresent {
-		return
-	}
+	n.indexPrefix(prefix)
+}
+
+// indexPrefix updates longerPrefixes after a change of the present or the former scopes of prefix.
+func (n *TenantNames) indexPrefix(prefix string) {
+	hasScopes := len(n.scopeCountsByPrefix.getValue(prefix))+len(n.formerScopesByPrefix.getValue(prefix)) > 0
 	for shorter := range walkPrefixes(prefix[:len(prefix)-1]) {
-		longer := slices.Clone(n.longerPrefixes.getValue(shorter))
-		if position, _ := slices.BinarySearch(longer, prefix); isPresent {
-			n.longerPrefixes.setValue(shorter, slices.Insert(longer, position, prefix))
-		} else if len(longer) > 1 {
-			n.longerPrefixes.setValue(shorter, slices.Delete(longer, position, position+1))
-		} else {
+		longer := n.longerPrefixes.getValue(shorter)
+		switch position, isListed := slices.BinarySearch(longer, prefix); {
+		case isListed == hasScopes:
+		case hasScopes:
+			n.longerPrefixes.setValue(shorter, slices.Insert(slices.Clone(longer), position, prefix))
+		case len(longer) > 1:
+			n.longerPrefixes.setValue(shorter, slices.Delete(slices.Clone(longer), position, position+1))
+		default:
 			n.longerPrefixes.deleteKey(shorter)
 		}
 	}

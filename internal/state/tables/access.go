@@ -35,6 +35,7 @@ func (l loader) loadAccess(format migration.Format) *access.Policy {
 		return isDecoded
 	})
 	l.loadNames(keyspace.PrefixRetiredAuthority, policy.RetireAuthority)
+	l.loadFormerScopes(policy)
 	l.loadReuses(policy)
 	l.loadAuthorityScopes(policy)
 	l.loadRevokedTokens(policy)
@@ -67,12 +68,14 @@ func (w PolicyWriter) getMutableAccess() *access.Policy {
 
 // AddRole creates the binding of principal to role, or replaces its scopes.
 func (w PolicyWriter) AddRole(principal access.Principal, role access.Role, scopes ...*pb.RoleScope) {
+	w.putFormerScopes(principal, role, scopes)
 	w.getMutableAccess().AddRole(principal, role, scopes)
 	w.transaction.putValue(newRoleKey(principal, role), &wire.StoredRoleBinding{Scopes: scopes})
 }
 
 // RemoveRole reports whether principal had the role.
 func (w PolicyWriter) RemoveRole(principal access.Principal, role access.Role) bool {
+	w.putFormerScopes(principal, role, nil)
 	w.transaction.deleteKey(newRoleKey(principal, role))
 	return w.getMutableAccess().RemoveRole(principal, role)
 }

@@ -16,6 +16,7 @@ import (
 //	D a group 0x00 subject     wire.StoredAdminsChange: from format 5, the appointment of one subject
 //	D p group                  wire.StoredCreatorAppointment
 //	D e external_id 0x00 id    pb.DirectoryEntry: a user whose external ID another one had first
+//	D f prefix 0x00 pattern    empty: from format 6, a scope that a binding with that name prefix has lost
 //	D h kind entry_id          wire.StoredEntryHistory
 //	D g entry_id               wire.StoredAssignments
 //	D m group 0x00 entry_id    empty: an assignment
@@ -24,6 +25,7 @@ import (
 const (
 	infixAdminsChange       = 'a'
 	infixSharedExternalID   = 'e'
+	infixFormerScope        = 'f'
 	infixAssignments        = 'g'
 	infixEntryHistory       = 'h'
 	infixAssignment         = 'm'

@@ -2,11 +2,14 @@ package tables
 
 import (
 	"cmp"
+	"slices"
+	"strings"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/state/access"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -46,6 +49,31 @@ func (w PolicyWriter) HasCreatedNames(prefix string) bool {
 		w.transaction.getValue(newProvisioningKey(infixNameCounts, prefix), counts)
 	}
 	return counts.GroupCount+counts.ActionSetCount > 0
+}
+
+// putFormerScopes records the scopes with a name prefix that the binding of principal to role has, and that are not in next.
+func (w PolicyWriter) putFormerScopes(principal access.Principal, role access.Role, next []*pb.RoleScope) {
+	if !w.transaction.HasRule(migration.NamePrefixesDoNotOverlap) {
+		return
+	}
+	for _, scope := range w.transaction.Summary.Access.GetScopes(principal, role) {
+		isSame := func(other *pb.RoleScope) bool {
+			return other.Resource == scope.Resource && other.NamePrefix == scope.NamePrefix
+		}
+		if scope.NamePrefix != "" && !slices.ContainsFunc(next, isSame) {
+			w.getMutableAccess().TenantNames.AddFormerScope(scope.NamePrefix, scope.Resource)
+			w.transaction.putKey(newProvisioningKey(infixFormerScope, scope.NamePrefix+"\x00"+scope.Resource))
+		}
+	}
+}
+
+func (l loader) loadFormerScopes(policy *access.Policy) {
+	keyPrefix := newProvisioningKey(infixFormerScope, "")
+	l.scanPrefix(keyPrefix, func(key, _ []byte) bool {
+		prefix, pattern, _ := strings.Cut(string(key[len(keyPrefix):]), "\x00")
+		policy.TenantNames.AddFormerScope(prefix, pattern)
+		return true
+	})
 }
 
 // authorizeReference refuses a write whose field names the group of a tenant to which caller has no relation, whether or not it exists.

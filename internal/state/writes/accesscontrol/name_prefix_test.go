@@ -63,3 +63,41 @@ func TestNamesOfANestedTenantFollowTheCallersOwnScopes(t *testing.T) {
 	f.RunWrite("admin", `remove_role {subject: "outer" role: "issuer" scopes: "db/acme/**"}`)
 	f.ExpectRefusal("outer", apierror.PermissionDenied, joinFormat, "acme.eu.admins")
 }
+
+func TestNestedTenantKeepsItsNamesWithoutItsRole(t *testing.T) {
+	for name, removal := range map[string]string{
+		"role":            `remove_role {subject: "inner" role: "issuer"}`,
+		"uncovered scope": `remove_role {subject: "inner" role: "issuer" scopes: "acme-eu/**"}`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := statetest.NewFixture(t)
+			for _, scope := range []string{"acme-eu/**", "acme/eu/**"} {
+				f.RunWrite("admin", tenantRoleFormat, "inner", scope, "acme-eu-")
+			}
+			f.RunWrite("admin", tenantRoleFormat, "outer", "acme/**", "acme-")
+			f.RunWrite("admin", `create_group {group: "acme-eu-admins"}`)
+			f.RunWrite("admin", "%s", removal)
+			for range 2 {
+				f.ExpectRefusal("outer", apierror.PermissionDenied, joinFormat, "acme-eu-admins")
+				f.ExpectRefusal("outer", apierror.PermissionDenied, `create_group {group: "acme-eu-staff"}`)
+				f.ReopenMachine(state.Options{})
+			}
+			f.RunWrite("outer", `create_group {group: "acme-staff"}`)
+			f.RunWrite("admin", tenantRoleFormat, "inner", "acme-eu/**", "acme-eu-")
+			f.RunWrite("inner", joinFormat, "acme-eu-admins")
+			f.RunWrite("admin", "%s", removal)
+			f.ReopenMachine(state.Options{})
+			f.ExpectRefusal("outer", apierror.PermissionDenied, joinFormat, "acme-eu-admins")
+		})
+	}
+}
+
+func TestFormerPrefixReturnsOnlyWithItsScopesOrToItsOuterTenant(t *testing.T) {
+	f := statetest.NewFixture(t)
+	f.RunWrite("admin", tenantRoleFormat, "inner", "acme-eu/**", "acme-eu-")
+	f.RunWrite("admin", `remove_role {subject: "inner" role: "issuer"}`)
+	f.RunWrite("admin", tenantRoleFormat, "outer", "acme/**", "acme-")
+	f.ExpectRefusal("admin", apierror.FailedPrecondition, tenantRoleFormat, "stranger", "other/**", "acme-eu-")
+	f.RunWrite("admin", tenantRoleFormat, "outer", "acme/eu/**", "acme-eu-")
+	f.RunWrite("outer", `create_group {group: "acme-eu-staff"}`)
+}

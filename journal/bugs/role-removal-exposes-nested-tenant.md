@@ -1,0 +1,9 @@
+# While a nested tenant had no role, the outer tenant's issuer joined its groups
+
+- **Found by:** a model that checked a history of requests against the promises on name prefixes.
+- **Symptom:** after the last role with the prefix `acme-eu-` was removed, as the manual prescribes for lowering `--max-ttl`, the issuer with `acme-` listed `acme-eu-admins` and added herself.
+  She kept that access when the role returned. If only admins had created the tenant's groups, `role add` also refused to give the role back.
+- **Cause:** the [separation of nested prefixes](tenant-prefixes-overlap.md) knew only the scopes of present bindings, although the groups and their grants outlast those.
+- **Fix:** from format 6, each scope that a binding with a prefix loses is stored. The holder of a shorter prefix must cover those too, and the prefix can always get them back.
+- **Cost:** one key for each such scope, which is never deleted. To hand the names to the outer tenant, an admin gives it the longer prefix. Scopes that were removed before format 6 are not known.
+- **Test:** `TestNestedTenantKeepsItsNamesWithoutItsRole` failed before the fix. `TestFormerPrefixReturnsOnlyWithItsScopesOrToItsOuterTenant` covers its limits.
