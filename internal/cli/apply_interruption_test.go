@@ -67,6 +67,7 @@ func formatFillerConditions(round int) (content string) {
 }
 
 func TestInterruptedApplyAllowsOnlyWhatOneOfItsFilesAllows(t *testing.T) {
+	t.Parallel()
 	testutil.SkipInQuickSuite(t)
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {

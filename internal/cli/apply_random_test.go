@@ -54,6 +54,7 @@ func drawConfiguration(random *rand.Rand) (content string, groups []string) {
 }
 
 func TestAnyHistoryOfFilesAnswersAsItsLastFileAlone(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			f, random := newApplyFixture(t), rand.New(rand.NewPCG(seed, 0))

@@ -20,6 +20,7 @@ func visitFlags(command *cobra.Command, visit func(path []string, flag *pflag.Fl
 
 // The trailing --help keeps a command from running if its flags are accepted.
 func TestEveryFlagRefusesASecondValueAndAnEmptyValue(t *testing.T) {
+	t.Parallel()
 	valuesByType := map[string][2]string{
 		"bool": {"true", "false"}, "duration": {"1s", "2s"}, "time": {"2030-01-02T15:04:05Z", "2031-01-02T15:04:05Z"},
 	}

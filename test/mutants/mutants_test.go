@@ -14,6 +14,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 )
 
@@ -91,17 +92,21 @@ func TestEveryPatternOccursOnce(t *testing.T) {
 }
 
 func TestSimulatorCatchesMutant(t *testing.T) {
-	// Builds that run side by side share nothing that is not in the cache yet, so the first mutant of each package builds its original.
-	builtPackages := map[string]bool{}
+	// Builds that run side by side share nothing that is not in the cache yet, so one command first compiles the originals.
+	// Every selected subtest has added its package before the first one returns from t.Parallel.
+	var packagePaths []string
+	compileOriginals := sync.OnceValues(func() ([]byte, error) {
+		return newBuildCommand(t, []string{"go", "list", "-export", "-test"}, packagePaths...).CombinedOutput()
+	})
 	for _, m := range mutants {
 		t.Run(m.name, func(t *testing.T) {
-			testPackage := cmp.Or(m.testPackage, "dev/sim")
-			if !builtPackages[testPackage] {
-				builtPackages[testPackage] = true
-				buildTests(t, testPackage, nil)
-			}
+			packagePath := "./internal/" + cmp.Or(m.testPackage, "dev/sim")
+			packagePaths = append(packagePaths, packagePath)
 			t.Parallel()
-			executable, expected := buildTests(t, testPackage, m.edits), regexp.MustCompile(m.expectedFailure)
+			if output, err := compileOriginals(); err != nil {
+				t.Fatalf("the original code does not compile: %v\n%.3000s", err, output)
+			}
+			executable, expected := buildTests(t, packagePath, m.edits), regexp.MustCompile(m.expectedFailure)
 			if m.scenario == "" {
 				if !m.searchSeeds(t, executable, expected, maxSeedCount) {
 					t.Errorf("no seed failed with %q", expected)
@@ -154,8 +159,17 @@ func runSimulator(t *testing.T, executable string, arguments ...string) string {
 	return string(output)
 }
 
-// buildTests returns the path of the test binary of testPackage with edits applied.
-func buildTests(t *testing.T, testPackage string, edits []edit) string {
+// newBuildCommand returns the go command in prefix, followed by the build flags of all mutants and by arguments.
+func newBuildCommand(t *testing.T, prefix []string, arguments ...string) *exec.Cmd {
+	// Without inlining, the simulator's own package compiles in half the time and runs no slower.
+	flags := []string{"-tags=integration", "-gcflags=all=-dwarf=false", "-gcflags=./internal/dev/sim=-dwarf=false -l"}
+	command := exec.CommandContext(t.Context(), prefix[0], slices.Concat(prefix[1:], flags, arguments)...)
+	command.Dir, command.Env = moduleRoot, append(os.Environ(), "GOGC=400")
+	return command
+}
+
+// buildTests returns the path of the test binary of packagePath with edits applied.
+func buildTests(t *testing.T, packagePath string, edits []edit) string {
 	directory := t.TempDir()
 	overlay, err := json.Marshal(map[string]any{"Replace": writeEditedFiles(t, directory, edits)})
 	if err != nil {
@@ -163,11 +177,10 @@ func buildTests(t *testing.T, testPackage string, edits []edit) string {
 	}
 	overlayPath, executable := filepath.Join(directory, "overlay.json"), filepath.Join(directory, "sim.test")
 	writeFile(t, overlayPath, string(overlay))
-	// Without inlining, the simulator's own package compiles in half the time and runs no slower.
-	command := exec.CommandContext(t.Context(), "go", "test", "-c", "-vet=off", "-tags=integration", "-ldflags=-s",
-		"-gcflags=all=-dwarf=false", "-gcflags=./internal/dev/sim=-dwarf=false -l",
-		"-overlay", overlayPath, "-o", executable, "./internal/"+testPackage)
-	command.Dir, command.Env = moduleRoot, append(os.Environ(), "GOGC=400")
+	// The build yields the CPU to the scenarios of other mutants, some of which use real timers. With one thread it needs less CPU time.
+	command := newBuildCommand(t, []string{"nice", "-n", "19", "go", "test", "-c"},
+		"-vet=off", "-ldflags=-s", "-overlay", overlayPath, "-o", executable, packagePath)
+	command.Env = append(command.Env, "GOMAXPROCS=1")
 	if output, err := command.CombinedOutput(); err != nil {
 		t.Fatalf("the mutant does not compile: %v\n%s", err, output)
 	}

@@ -16,8 +16,8 @@ import (
 	"polaris.example/grantd/test/harness"
 )
 
-// scriptTimeout covers a build without a cache.
-const scriptTimeout = 10 * time.Minute
+// scriptTimeout covers a build without a cache that shares the cores with CI's other builds.
+const scriptTimeout = 20 * time.Minute
 
 // runScript runs script with bash in directory, requires its success, and returns its output.
 func runScript(t *testing.T, directory, script string, environment ...string) string {

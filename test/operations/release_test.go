@@ -13,8 +13,8 @@ import (
 	"polaris.example/grantd/test/harness"
 )
 
-// TestRelease builds the last commit. Changes that are not committed have no effect on it.
-func TestRelease(t *testing.T) {
+// cloneRepository returns a directory with two clones of the last commit. Changes that are not committed have no effect on them.
+func cloneRepository(t *testing.T) string {
 	root, err := filepath.Abs(repositoryRoot)
 	harness.RequireNoError(t, err)
 	directory := t.TempDir()
@@ -24,16 +24,24 @@ func TestRelease(t *testing.T) {
 		`git clone --quiet "file://$ROOT" first; git clone --quiet "file://$PWD/first" nested/second; mkdir empty`,
 		"ROOT="+root,
 	)
+	return directory
+}
 
-	t.Run("two builds are identical", func(t *testing.T) {
-		// The second build has its own cache, so it reuses nothing of the first. Both yield the CPU to the clusters of other tests.
-		runScript(t, directory, `
-			export PLATFORMS=linux/$(go env GOARCH)
-			nice -n 19 first/scripts/release first-output &
-			(umask 077; TZ=Asia/Tokyo GOCACHE=$PWD/cache nice -n 19 nested/second/scripts/release second-output)
-			wait $!
-			cmp first-output/*.tar.gz second-output/*.tar.gz`)
-	})
+// This test starts no cluster, so CI runs it beside its other builds.
+func TestReleaseIsReproducible(t *testing.T) {
+	// The second build has its own cache, so it reuses nothing of the first. Both yield the CPU to the clusters of other tests.
+	runScript(t, cloneRepository(t), `
+		export PLATFORMS=linux/$(go env GOARCH)
+		nice -n 19 first/scripts/release first-output &
+		(umask 077; TZ=Asia/Tokyo GOCACHE=$PWD/cache nice -n 19 nested/second/scripts/release second-output)
+		wait $!
+		cmp first-output/*.tar.gz second-output/*.tar.gz`)
+}
+
+func TestRelease(t *testing.T) {
+	directory := cloneRepository(t)
+	runScript(t, directory, `PLATFORMS=linux/$(go env GOARCH) nice -n 19 first/scripts/release first-output`)
+
 	t.Run("the archive runs the demo", func(t *testing.T) {
 		runScript(
 			t,

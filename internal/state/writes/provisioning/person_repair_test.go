@@ -129,6 +129,7 @@ func TestRepairExemptsOnlyAFirstActivationFromDormancy(t *testing.T) {
 
 // The users have more spellings with a grant than the migration of format 5 has positions.
 func TestRepairContinuesInLaterEntriesAndAfterARestart(t *testing.T) {
+	t.Parallel()
 	testutil.SkipInQuickSuite(t)
 	const userCount, spellingCount = 4200, 8
 	getSubject := func(user, spelling int) string { return fmt.Sprint(getSpelling(spelling), user) }
