@@ -98,3 +98,25 @@ In one run on an overloaded machine, 119 of the 127 packages without clusters us
 Their slow tests share files with helpers and quick tests, so a build tag would have needed many new files. 59 of them call `testutil.SkipInQuickSuite` instead: those of the simulator above 2.5 s, except `TestSeeds`, and
 the others above 7 s, except the readers of frozen fixtures. The call has no effect with the tag `integration` or the race detector, so CI runs the same tests as before.
 The 13 changed packages then used 186 s of CPU time instead of 526 s (one run each). The second run had its temporary files in memory, which accounts for an unknown part of that. The whole suite was not timed again.
+
+## Three paths with one thread
+
+During the work on version 0.6.0, a run took 2,382 s: 622 s for the first phase, all of it `test_mutants`, 522 s for the second, all of it `test_race_units`, and 1,236 s for the serial steps.
+The measurements below are single samples from a machine with a load average of 100 to 300, which also inflates CPU time.
+
+| Cause | Measurement | Change |
+|---|---|---|
+| The mutants compiled the originals of 26 packages one after another, before the first mutant started. | 261 s, for 813 s of CPU time | One `go list -export -test` compiles them all. A build without edits then compiles only the test's `main`. |
+| Each mutant's build used every core. | 16.9 and 21.1 s of CPU time, against 14.0 and 19.4 s with one thread | `GOMAXPROCS=1`. `GOGC=off` gained nothing certain on top of that. |
+| In `internal/cli`, tests with parallel subtests were not parallel themselves, so they ran one after another. | With the race detector, 124, 85 and 37 s | Those three are parallel. |
+| `TestRepairContinuesInLaterEntriesAndAfterARestart` has one thread. | 34 s of CPU time, and over 300 s with the race detector | The race tests of `internal/state` only compute, so they start in the first phase as `test_race_state`. |
+| `test_release` built grantd without a cache while the machine was otherwise idle. | 120 s for the step | The comparison of two builds starts no cluster, and is now `test_reproducibility` in the first phase. The demos still have the machine to themselves. |
+
+Of that repair test's CPU time, 72% is in `ListUnexpiredIDs`, which reads all changes of its transaction for each spelling that the migration to format 5 examines. That is unchanged.
+
+**Priorities.** The first mutants now run while the other steps still compile, and some of their scenarios use real timers or processes. So every other step of the first phase, and each mutant's build, has a niceness of 19.
+`test_race_state` has 10, so that its longest test gets a whole core. The second phase has fewer packages than before, and the steps with clusters are unchanged.
+
+**The slowest mutants are not the cause.** Each of the 20 mutants without a scenario is caught by one of the first six seeds, and the longest scenario of a mutant takes 49 s.
+
+The estimated gain is 7 to 9 minutes: about 300 s in the second phase, 80 s in `test_release`, and 50 to 150 s in the first phase, which is now bound by its CPU time.
