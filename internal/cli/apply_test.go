@@ -55,7 +55,8 @@ func (f *applyFixture) expectCommand(exitCode int, input, commandLine string, fr
 	f.Helper()
 	arguments := strings.Fields(commandLine)
 	if arguments[0] != "test" {
-		arguments = append(arguments, "--plaintext", "--endpoint", f.address)
+		// The default timeout would assert a speed of the server, which shares its process with all parallel tests.
+		arguments = append(arguments, "--plaintext", "--endpoint", f.address, "--timeout", "2m")
 	}
 	var output strings.Builder
 	if actual := cli.Run(arguments, strings.NewReader(input), &output, &output); actual != exitCode {
