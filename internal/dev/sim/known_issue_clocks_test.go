@@ -10,6 +10,7 @@ import (
 	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/dev/history"
 	"polaris.example/grantd/internal/replica/witness"
+	"polaris.example/grantd/internal/wire"
 )
 
 // takeFailures returns the failures of the run so far, and ends it, so that they do not fail the test.
@@ -72,4 +73,34 @@ func TestKnownIssueTwoStepsStopRevokesWhileAVoterIsMissing(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// Without CallersMayFreeze, the cluster declares independent_callers.
+func TestKnownIssueIndependentCallerThatFreezesWithTheReplicaGetsAStaleAnswer(t *testing.T) {
+	s := newScenario(t, Options{Seed: 1, MayFreeze: true, HasVMClock: true})
+	s.countAllowsAfterAFreeze(s.getMachine("c1"))
+	testutil.ExpectFailure(t, "wrong allow", s.takeFailures)
+}
+
+// The freeze of c2 makes its evidence from site a look fresh. That evidence agrees with the witness of c2, which is
+// behind the repaired baseline, so c2 covers a step. Without appends, no floor exposes that witness.
+func TestKnownIssueOldEvidenceAfterAFreezeRaisesTheLimitOfTheWidth(t *testing.T) {
+	s := newScenario(t, newSixVoterOptions(1))
+	s.requireGrant(s.machines[0], time.Hour)
+	s.network.intercept = func(_ link, envelope *wire.Envelope) bool { return envelope.GetRaft() != nil }
+	freezeWithWitness := func(name string, duration time.Duration) {
+		frozen := s.getMachines(name)
+		stopMachines(frozen)
+		s.scheduleEvent(duration, func() {
+			frozen[0].setWitnessFault(witness.Fault{Offset: -duration})
+			resumeMachines(frozen)
+		})
+	}
+	s.streamChecks(s.getMachines("c2"), 3*time.Second, ignoreCheck)
+	freezeWithWitness("b1", 1650*time.Millisecond)
+	s.runFor(1450 * time.Millisecond)
+	s.network.blockTraffic(s.getMachines("a1", "a2"), s.getMachines("c2"))
+	freezeWithWitness("c2", 480*time.Millisecond)
+	s.runFor(2 * time.Second)
+	testutil.ExpectFailure(t, "wider than max_clock_uncertainty", s.takeFailures)
 }

@@ -174,3 +174,34 @@ func TestKnownIssueFreezeDuringUnequalStepsLosesTrueTime(t *testing.T) {
 	c.nodes[0].isDown = false
 	c.expectMissedTrueTime(t, c.nodes[1], 2*time.Second)
 }
+
+// No timebase has measured the freeze, so every voter observes the same as after a correction of the witnesses.
+func TestKnownIssueFreezeOfAllVotersEndsTheCoverOfABackwardStep(t *testing.T) {
+	const step = -1500 * time.Millisecond
+	c := newFullCluster(t, voterCount, nearSiteDelay)
+	c.stepWitnesses(c.nodes, step)
+	c.runAndVerify(2 * settleDuration)
+	c.freezeTogether(c.nodes, step.Abs())
+	// Evidence from before the freeze may miss true time.
+	c.runFor(2*settleDuration, nil)
+	c.expectMissedTrueTime(t, c.nodes[0], 2*time.Second)
+}
+
+// The restart forgets how far the witness was ahead, so its return counts as a step back.
+func TestKnownIssueRestartDuringAStepAheadRefusesAfterItsCorrection(t *testing.T) {
+	c := newLaggingCluster(t, -1500*time.Millisecond, 0, 1, 2, 3, 4, 5)
+	node := c.nodes[0]
+	c.stepWitnesses(c.nodes, 0)
+	c.runAndVerify(12 * time.Second)
+	c.stepWitnesses(c.nodes[:1], 3*time.Second)
+	c.runAndVerify(4 * time.Second)
+	c.restartInTurn(c.nodes[:1], false)
+	c.stepWitnesses(c.nodes, 0)
+	c.runAndVerify(4 * time.Second)
+	testutil.ExpectFailure(t, "CLOCK_ROLLED_BACK", func() error {
+		if _, refusal := c.getInterval(node); refusal != nil {
+			return fmt.Errorf("%s refused although all witnesses are right: %w", node.name, refusal)
+		}
+		return nil
+	})
+}
