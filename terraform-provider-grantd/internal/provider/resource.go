@@ -213,9 +213,9 @@ func (r *itemResource) ModifyPlan(ctx context.Context, request resource.ModifyPl
 			r.reportError(&response.Diagnostics, "plan", r.checkRuleName(c, &response.Diagnostics))
 		case !prior.IsNull(): // The unknown name can be another.
 			rule, err := r.decodeItem(prior)
-			r.reportError(&response.Diagnostics, "plan", cmp.Or(err, r.ruleNames.releaseName(rule)))
+			r.reportError(&response.Diagnostics, "plan", cmp.Or(err, r.ruleNames.releaseName(rule), r.ruleNames.claimUnknownName(rule.GetKey())))
 		default:
-			r.reportError(&response.Diagnostics, "plan", r.ruleNames.addCreation(nil))
+			r.reportError(&response.Diagnostics, "plan", cmp.Or(r.ruleNames.addCreation(nil), r.ruleNames.claimUnknownName("")))
 		}
 		return
 	}

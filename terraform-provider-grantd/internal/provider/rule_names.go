@@ -3,6 +3,7 @@ package provider
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/hashicorp/terraform-plugin-framework/diag"
@@ -31,6 +32,8 @@ type ruleNameTracker struct {
 	// creationCount counts the plans without a prior state. claimedRule is that of the one whose name is in use, if any.
 	creationCount int
 	claimedRule   *manifest.Item
+	// unknownNamePriorKeys has the prior key of each resource whose planned name is unknown, and "" for one without a prior state.
+	unknownNamePriorKeys []string
 }
 
 // addUse returns the earlier uses of key.
@@ -68,7 +71,30 @@ func (t *ruleNameTracker) releaseName(rule manifest.Item) error {
 	if t.addUse(rule.GetKey(), nameReleased)&nameClaimed != 0 {
 		return newRuleExistsError(rule)
 	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if slices.ContainsFunc(t.unknownNamePriorKeys, func(key string) bool { return key != rule.GetKey() }) {
+		return newUnknownNameError(rule.GetKey())
+	}
 	return nil
+}
+
+// claimUnknownName takes a resource whose planned name is unknown. priorKey is empty if it has no prior state.
+func (t *ruleNameTracker) claimUnknownName(priorKey string) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.unknownNamePriorKeys = append(t.unknownNamePriorKeys, priorKey)
+	for key, uses := range t.usesByKey {
+		if uses&nameReleased != 0 && key != priorKey {
+			return newUnknownNameError(key)
+		}
+	}
+	return nil
+}
+
+func newUnknownNameError(releasedKey string) error {
+	return fmt.Errorf("the plan destroys or renames %s, whose name could pass to another rule whose name is unknown until the apply; "+
+		"add a moved block, or first apply the source of that name with -target", releasedKey)
 }
 
 func newRuleExistsError(rule manifest.Item) error {

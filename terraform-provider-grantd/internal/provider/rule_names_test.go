@@ -17,3 +17,17 @@ func TestRefusedClaimOfANameBlocksNoOtherCreation(t *testing.T) {
 		t.Errorf("the creation of another rule failed: %v", err)
 	}
 }
+
+func TestUnknownNameConflictsWithTheReleaseByAnotherResourceInEitherOrder(t *testing.T) {
+	rule := manifest.Item{Kind: manifest.DenyRule, Spec: &pb.PutDenyRuleRequest{Name: "freeze"}}
+	for priorKey, hasConflict := range map[string]bool{"": true, "other": true, rule.GetKey(): false} {
+		first, second := ruleNameTracker{usesByKey: map[string]ruleNameUse{}}, ruleNameTracker{usesByKey: map[string]ruleNameUse{}}
+		for _, errs := range [][2]error{
+			{first.releaseName(rule), first.claimUnknownName(priorKey)}, {second.claimUnknownName(priorKey), second.releaseName(rule)},
+		} {
+			if errs[0] != nil || (errs[1] != nil) != hasConflict {
+				t.Errorf("the errors for the prior key %q are %v, expected a conflict: %t", priorKey, errs, hasConflict)
+			}
+		}
+	}
+}

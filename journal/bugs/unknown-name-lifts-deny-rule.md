@@ -1,0 +1,9 @@
+# Terraform lifted a deny rule whose name passed to a resource with an unknown name
+
+Found by a model that tested the operator's tools of version 0.6.0, with random Terraform configurations.
+
+- **Symptom.** A rule moved to a new resource, whose name came from a value that the same run created. The plan passed. The apply refused the new resource and destroyed the old one, so no rule remained.
+- **Cause.** [The check of the plan](terraform-count-lifts-deny-rule.md) compared only known names.
+- **Fix.** A plan fails if it destroys or renames one rule while the name of another is unknown.
+- **Test.** `TestPlanFailsIfAnUnknownNameCanBeThatOfADestroyedDenyRule` and `TestUnknownNameConflictsWithTheReleaseByAnotherResourceInEitherOrder`.
+- **Cost.** Such a plan also fails if the names would differ, as when two rules get new random suffixes. It passes once the source of the names has been applied with `-target`.
