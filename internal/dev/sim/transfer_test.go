@@ -65,7 +65,8 @@ func TestTransferThatRaftOvertakesIsDiscarded(t *testing.T) {
 
 // removeAppliedHash is a network.intercept that drops no message. It keeps a voter from committing what another has applied.
 func removeAppliedHash(_ link, envelope *wire.Envelope) bool {
-	if progress := cmp.Or(envelope.GetProgress(), envelope.GetLeaseRequest().GetProgress(), envelope.GetLeaseReply().GetProgress()); progress != nil {
+	progress := cmp.Or(envelope.GetProgress(), envelope.GetLeaseRequest().GetProgress(), envelope.GetLeaseReply().GetProgress())
+	if progress != nil {
 		progress.AppliedHash = 0
 	}
 	return false
