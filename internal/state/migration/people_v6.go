@@ -36,6 +36,8 @@ var (
 	// InactiveUsersSuspendLinks suspends the links of a subject that an inactive user takes, and those of an inactive user
 	// that neither a link nor an external ID connects to an active one of its person. A suspension that a user inherits covers its new links.
 	InactiveUsersSuspendLinks = newRule(Format6, "InactiveUsersSuspendLinks")
+	// SubjectsFromIDsIdentifyPeople makes a user whose subject is formed from a generated ID the person that last had that ID.
+	SubjectsFromIDsIdentifyPeople = newRule(Format6, "SubjectsFromIDsIdentifyPeople")
 	// OldestActivationsAreMerged merges the two oldest unconfirmed activations of a user at the limit, instead of refusing another.
 	OldestActivationsAreMerged = newRule(Format6, "OldestActivationsAreMerged")
 )

@@ -26,6 +26,29 @@ func findWholePerson(e *execution.Context, subject string) *pb.Person {
 	return people.FindWholePerson(subject, people.FindPerson)
 }
 
+// findPersonOfExternalID returns the person that the external ID of user identifies. The result has no ID if there is none.
+// A subject that is formed from a generated ID hides that ID from entity.GetExternalIDKey, and leads to the person itself.
+func findPersonOfExternalID(e *execution.Context, user *pb.DirectoryEntry) *pb.Person {
+	people := e.GetPersonTable()
+	if e.HasRule(migration.SubjectsFromIDsIdentifyPeople) && entity.IsGeneratedID(user.ExternalId, user.Name) &&
+		!entity.IsGeneratedID(user.ExternalId, user.Target) && hasFormerUserWithSameID(e, user) {
+		if person := people.FindPerson(user.Target); person.PersonId != "" {
+			return person
+		}
+	}
+	return people.FindPersonByExternalID(user)
+}
+
+// hasFormerUserWithSameID takes a user whose subject is formed from its external ID. It reports whether the last user
+// of that subject was deleted or passed to another person. It is false after a correction, whose former ID may be another person's.
+func hasFormerUserWithSameID(e *execution.Context, user *pb.DirectoryEntry) bool {
+	released := e.GetSubjectHistory(user.Target)
+	if former := e.GetUserTable().GetEntry(pb.DirectoryEntry_ENTRY_ID, released.FormerEntryId); former.Revision != 0 {
+		return isOtherUser(released, former, e.GetEntryHistory(former).UserGeneration)
+	}
+	return released.FormerExternalId == user.ExternalId
+}
+
 // countPresentSubjects omits the former subjects of SCIM users, which putPerson can drop.
 func countPresentSubjects(e *execution.Context, person *pb.Person) int {
 	return len(e.GetPersonTable().ListUsers(person)) + len(person.LinkedSubjects)

@@ -71,7 +71,7 @@ func (p *userPlan) planPerson(e *execution.Context) {
 	people := e.GetPersonTable()
 	p.subjectHolder = people.FindPerson(p.user.Target)
 	if p.previous.Revision == 0 || p.changesPerson {
-		p.person = people.FindPersonByExternalID(p.user)
+		p.person = findPersonOfExternalID(e, p.user)
 	} else {
 		p.person = people.FindPerson(p.previous.Target)
 	}
@@ -89,7 +89,7 @@ func (p *userPlan) planMerges(e *execution.Context) {
 	findsByEveryKey := e.HasRule(migration.PeopleAreFoundByEveryKey)
 	// A user has no stored person until the migration to Format6 has reached it.
 	if p.hasNewExternalIDKey(e) || findsByEveryKey && p.person.PersonId == "" {
-		candidates = append(candidates, e.GetPersonTable().FindPersonByExternalID(p.user))
+		candidates = append(candidates, findPersonOfExternalID(e, p.user))
 	}
 	firstHolderIndex := len(candidates)
 	candidates = append(candidates, p.listSubjectHolders(e)...)
