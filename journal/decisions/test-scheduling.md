@@ -120,3 +120,7 @@ Of that repair test's CPU time, 72% is in `ListUnexpiredIDs`, which reads all ch
 **The slowest mutants are not the cause.** Each of the 20 mutants without a scenario is caught by one of the first six seeds, and the longest scenario of a mutant takes 49 s.
 
 The estimated gain is 7 to 9 minutes: about 300 s in the second phase, 80 s in `test_release`, and 50 to 150 s in the first phase, which is now bound by its CPU time.
+With a warm cache, what remains of `test_release` took 54 s on four busy cores.
+
+**Timeouts.** The cold build took 776 s at the lowest priority on that machine, so the limit of a script in `test/operations` is now 20 minutes instead of 10. With the race detector and 32 parallel tests on four busy cores,
+two tests of `apply` reached a command's default timeout. Their fixture now passes `--timeout 2m`, and that overloaded run was not repeated.
