@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"polaris.example/grantd/internal/base/testutil"
+	"polaris.example/grantd/internal/replica/witness"
 )
 
 // measureLongestWrite writes through m without pause for duration, and returns the longest time until an acknowledgement.
@@ -41,6 +42,20 @@ func TestKnownIssueSlowLeaderInAPartialPartitionStallsWritesUnderSyncLeases(t *t
 	s.network.blockTraffic([]*machine{leader}, []*machine{a2})
 	leader.process.slowDisk = 1400 * time.Millisecond
 	s.expectLongStall(s.getMachine("c1"))
+}
+
+// The partner has the longest log and three votes, but the slow timebase of the old leader delays their pin. Each of its campaigns
+// ends that of a healthy voter, and each term without a leader lengthens the election timeout.
+func TestKnownIssueCandidateWhosePinNeedsASlowTimebaseStallsWrites(t *testing.T) {
+	s := newScenario(t, Options{Seed: 1, MayFreeze: true, CallersMayFreeze: true, RetainLog: true})
+	leader, healthy := s.getLeader(), s.getMachines("a1", "a2", "c1")
+	partner := s.getOthers(append(healthy, leader)...)
+	s.network.blockTraffic(s.getMachines("a1"), partner)
+	s.network.blockTraffic(partner, s.getMachines("c1"))
+	s.network.blockTraffic([]*machine{leader}, healthy)
+	leader.clockFaulty = true
+	leader.setWitnessFault(witness.Fault{DriftPPM: -990_000})
+	s.expectLongStall(s.getMachine("a2"))
 }
 
 // newDistantPartition breaks the link between the partner of the leader and b1, and returns the leader.
