@@ -20,6 +20,7 @@ import (
 	"polaris.example/grantd/client"
 	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/config"
+	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/ops/deployment"
 	"polaris.example/grantd/internal/pki"
 	"polaris.example/grantd/internal/protocol/recovery"
@@ -45,6 +46,8 @@ type fakeReplica struct {
 	serverKeys         atomic.Pointer[pb.ServerKeyChange]
 	// stagedNodesByKey has the latest entry of StageNode for each replaced_peer_key.
 	stagedNodesByKey sync.Map
+	// refusesAcceptanceFields imitates a node before version 0.6.0.
+	refusesAcceptanceFields atomic.Bool
 }
 
 func (r *fakeReplica) StageNode(_ context.Context, request *pb.StageNodeRequest) (*pb.StageNodeResponse, error) {
@@ -147,7 +150,10 @@ func serveReplica(t *testing.T, replica *fakeReplica, listeners []net.Listener) 
 }
 
 // AcceptDataLoss ends staleStatus.
-func (r *fakeReplica) AcceptDataLoss(context.Context, *pb.AcceptDataLossRequest) (*pb.AcceptDataLossResponse, error) {
+func (r *fakeReplica) AcceptDataLoss(_ context.Context, request *pb.AcceptDataLossRequest) (*pb.AcceptDataLossResponse, error) {
+	if r.refusesAcceptanceFields.Load() && request.SizeVT() > 0 {
+		return nil, apierror.NewInvalid("body", "unknown field number 2 in grantd.v1.AcceptDataLossRequest")
+	}
 	r.staleStatus.Store(nil)
 	return &pb.AcceptDataLossResponse{}, nil
 }

@@ -75,3 +75,11 @@ func TestConfirmDisksNamesTheRecoveryCertificateInAQuarantine(t *testing.T) {
 	replica.refusesStatus.Store(true)
 	requireErrorText(t, cluster.ConfirmDisks(t.Context()), "--cert-file")
 }
+
+func TestAcceptDataLossOmitsTheFieldsThatAnEarlierVersionRefuses(t *testing.T) {
+	cluster, replica := startFakeCluster(t, keepStatus)
+	replica.refusesAcceptanceFields.Store(true)
+	replica.staleStatus.Store(&pb.GetStatusResponse{RecoverySubject: "recovery:first"})
+	testutil.RequireNoError(t, cluster.AcceptDataLoss(t.Context()))
+	testutil.RequireEqual(t, "the replica still waits", replica.staleStatus.Load() != nil, false)
+}

@@ -116,7 +116,12 @@ func (c *Cluster) sendAcceptance(node *client.Client, ctx context.Context) error
 	if err != nil {
 		return err
 	}
-	return node.AcceptDataLossWithRecord(ctx, &pb.AcceptDataLossRequest{TrustRecord: record, ClusterId: clusterID})
+	err = node.AcceptDataLossWithRecord(ctx, &pb.AcceptDataLossRequest{TrustRecord: record, ClusterId: clusterID})
+	// A node before version 0.6.0 refuses both fields.
+	if err != nil && client.AsError(err).Reason == client.ReasonInvalidArgument && strings.Contains(err.Error(), "unknown field number ") {
+		return node.AcceptDataLossWithRecord(ctx, &pb.AcceptDataLossRequest{})
+	}
+	return err
 }
 
 // AcceptDataLossWithNewCertificate writes the certificate that one waiting replica requires to pathPrefix, and presents it there.
