@@ -4,44 +4,80 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
+	"unicode"
 
 	"golang.org/x/sync/errgroup"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/state/tables"
 )
 
 // Before format 6, a replica of version 0.5.0 can answer, which lists no reuses. This file finds them in the audit log.
 
-// searchReuses adds the unlisted reuses of users.
+// searchReuses adds the unlisted reuses of the subjects of items. users has the entries whose targets are exactly those.
 func (r *stateReader) searchReuses(ctx context.Context, items []Item, users []*pb.DirectoryEntry) error {
 	if r.state.hasFormat6() || r.state.lacksClock() { // Without a clock, the cluster accepts no new right.
 		return nil
 	}
-	needsSearch := r.state.selectSearchedSubjects(items)
-	for subject := range r.state.reuseIndexesBySubject {
-		delete(needsSearch, subject)
+	isSelected := r.state.selectSearchedSubjects(items)
+	maps.DeleteFunc(isSelected, func(subject string, isSelected bool) bool {
+		return !isSelected || r.state.reuseIndexesBySubject[subject] != 0
+	})
+	usersByLowercase, err := r.readUsersInAnyCase(ctx, slices.Collect(maps.Keys(isSelected)))
+	if err != nil {
+		return err
+	}
+	usersBySubject := map[string]*pb.DirectoryEntry{}
+	for _, user := range users {
+		usersBySubject[user.Target] = user
 	}
 	searches, ctx := errgroup.WithContext(ctx)
 	searches.SetLimit(concurrentReadCount)
-	for _, user := range users {
-		if !needsSearch[user.Target] {
+	for subject := range isSelected {
+		user := cmp.Or(usersBySubject[subject], usersByLowercase[model.LowercaseASCII(subject)])
+		if user == nil {
 			continue
 		}
 		searches.Go(func() error {
-			index, err := r.searchReuseIndex(ctx, user)
+			index, err := r.searchReuseIndex(ctx, subject, user)
 			if err != nil {
-				return fmt.Errorf("search the audit log for a former user of %q: %w", user.Target, err)
+				return fmt.Errorf("search the audit log for a former user of %q: %w", subject, err)
 			}
 			r.mutex.Lock()
 			defer r.mutex.Unlock()
 			if index != 0 {
-				r.state.reuseIndexesBySubject[user.Target] = index
+				r.state.reuseIndexesBySubject[subject] = index
 			}
 			return nil
 		})
 	}
 	return searches.Wait()
+}
+
+// readUsersInAnyCase returns, by their lowercase targets, the users whose names end one of subjects in any letter case.
+// The prefix of a subject is configured in the nodes, so a name may start after any punctuation.
+func (r *stateReader) readUsersInAnyCase(ctx context.Context, subjects []string) (map[string]*pb.DirectoryEntry, error) {
+	names := slices.Clone(subjects)
+	for _, subject := range subjects {
+		for index, character := range subject {
+			if character < unicode.MaxASCII && !unicode.IsLetter(character) && !unicode.IsDigit(character) && index+1 < len(subject) {
+				names = append(names, subject[index+1:])
+			}
+		}
+	}
+	usersByLowercase := map[string]*pb.DirectoryEntry{}
+	return usersByLowercase, r.readDirectory(ctx, pb.DirectoryEntry_USER, pb.DirectoryEntry_NAME, names,
+		func(response *pb.ListDirectoryEntriesResponse) {
+			for _, user := range response.Entries {
+				if tables.IsNamedByUserName(user) {
+					usersByLowercase[model.LowercaseASCII(user.Target)] = user
+				}
+			}
+		})
 }
 
 // selectSearchedSubjects returns those to which items would give a new right, and those whose reuseMarker a plan must keep.
@@ -66,19 +102,44 @@ func (s *State) selectSearchedSubjects(items []Item) map[string]bool {
 	return isSelected
 }
 
-// searchReuseIndex returns the log index at which the subject of user has passed to it from another user, or 0.
-func (r *stateReader) searchReuseIndex(ctx context.Context, user *pb.DirectoryEntry) (reuseIndex uint64, err error) {
-	history := subjectHistory{user: user}
-	err = visitPages(func(token string) (string, error) {
-		page, err := r.client.QueryAudit(ctx, &pb.QueryAuditRequest{Subject: user.Target, PageToken: token, PageSize: pageSize})
-		for _, match := range page.GetMatches() {
-			if reuseIndex = history.addEarlierMatch(match); reuseIndex != 0 {
-				return "", nil
+// searchReuseIndex returns the log index at which subject has passed from another user to user, or 0.
+// A search matches one spelling, so it misses a former user whose spelling is not subject, the target of user or their lowercase form.
+func (r *stateReader) searchReuseIndex(ctx context.Context, subject string, user *pb.DirectoryEntry) (uint64, error) {
+	spellings := []string{subject, user.Target}
+	if tables.IsNamedByUserName(user) {
+		spellings = append(spellings, model.LowercaseASCII(subject))
+	}
+	var matches []*pb.AuditMatch
+	for _, spelling := range slices.Compact(slices.Sorted(slices.Values(spellings))) {
+		if err := visitPages(func(token string) (string, error) {
+			page, err := r.client.QueryAudit(ctx, &pb.QueryAuditRequest{Subject: spelling, PageToken: token, PageSize: pageSize})
+			for _, match := range page.GetMatches() {
+				event := match.GetEvent()
+				isNewHire := event.GetWrite().GetConfirmPerson().GetIdentity() == pb.ConfirmPersonRequest_NEW_HIRE
+				isRelevant := isNewHire || getEntryID(event.GetWrite()) != ""
+				if isRelevant && event.ErrorReason == "" && event.GetChange().GetSubject() == spelling {
+					matches = append(matches, match)
+				}
 			}
+			return page.GetNextPageToken(), err
+		}); err != nil {
+			return 0, err
 		}
-		return page.GetNextPageToken(), err
-	})
-	return reuseIndex, err
+	}
+	slices.SortStableFunc(matches, func(a, b *pb.AuditMatch) int { return cmp.Compare(b.Sequence, a.Sequence) })
+	history := subjectHistory{user: user}
+	for _, match := range matches {
+		if index := history.addEarlierMatch(match); index != 0 {
+			return index, nil
+		}
+	}
+	return 0, nil
+}
+
+// getEntryID returns "" for a write that changes no SCIM entry.
+func getEntryID(write *pb.Write) string {
+	return cmp.Or(write.GetPutDirectoryEntry().GetEntry().GetEntryId(), write.GetDeprovision().GetEntryId(),
+		write.GetDeleteDirectoryEntry().GetEntryId())
 }
 
 // subjectHistory follows the audit events of the subject of user, from the newest.
@@ -90,19 +151,14 @@ type subjectHistory struct {
 	hasOtherExternalID, wasOffboarded bool
 }
 
-// addEarlierMatch returns the index of the last reuse once the matches show one, and otherwise 0.
+// addEarlierMatch takes a change of an entry, or the confirmation of a new hire.
+// It returns the index of the last reuse once the matches show one, and otherwise 0.
 func (h *subjectHistory) addEarlierMatch(match *pb.AuditMatch) (reuseIndex uint64) {
-	event := match.GetEvent()
-	if event.GetErrorReason() != "" || event.GetChange().GetSubject() != h.user.Target {
-		return 0
-	}
-	write := event.GetWrite()
+	write := match.Event.Write
 	entry := write.GetPutDirectoryEntry().GetEntry()
-	switch entryID := cmp.Or(entry.GetEntryId(), write.GetDeprovision().GetEntryId(), write.GetDeleteDirectoryEntry().GetEntryId()); {
-	case write.GetConfirmPerson().GetIdentity() == pb.ConfirmPersonRequest_NEW_HIRE:
+	switch entryID := getEntryID(write); {
+	case write.GetConfirmPerson() != nil:
 		return match.Index
-	case entryID == "":
-		return 0
 	case entryID != h.user.EntryId:
 		return cmp.Or(h.firstIndex, match.Index)
 	case entry.GetExternalId() != "" && h.user.ExternalId != "" && entry.GetExternalId() != h.user.ExternalId:

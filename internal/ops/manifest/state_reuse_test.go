@@ -89,6 +89,8 @@ func TestPlanFindsAReuseAtAReplicaThatListsNone(t *testing.T) {
 		"reverted rename":       {[]string{formatUserWrite("first", firstID, "u2", 1), reactivation}, false},
 		"deletion":              {[]string{deletionWrite, newHire, formatUserWrite("second", secondID, "u1", 1)}, true},
 		"rename":                {[]string{formatUserWrite("first", firstID, "u2", 1), newHire}, true},
+		"own letter case":       {[]string{formatUserWrite("first", firstID, "U1", 1)}, false},
+		"other letter case":     {[]string{deletionWrite, formatUserWrite("second", secondID, "U1", 0)}, true},
 		"reused entry":          {[]string{deactivation, formatUserWrite("first", secondID, "u1", 2)}, true},
 		"confirmed new hire":    {[]string{deactivation, reactivation, `confirm_person {subject: "u1" identity: NEW_HIRE}`}, true},
 	} {

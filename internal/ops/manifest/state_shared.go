@@ -19,13 +19,14 @@ const (
 	concurrentReadCount  = 16
 )
 
-// readDirectory visits the responses for the entries of kind whose target is one of names.
+// readDirectory visits the responses for the entries of kind whose attribute is one of names.
 func (r *stateReader) readDirectory(
-	ctx context.Context, kind pb.DirectoryEntry_Kind, names []string, visit func(*pb.ListDirectoryEntriesResponse),
+	ctx context.Context, kind pb.DirectoryEntry_Kind, attribute pb.DirectoryEntry_Attribute, names []string,
+	visit func(*pb.ListDirectoryEntriesResponse),
 ) error {
 	for chunk := range slices.Chunk(slices.Compact(slices.Sorted(slices.Values(names))), pageSize) {
 		response, err := r.client.ListDirectoryEntries(ctx,
-			&pb.ListDirectoryEntriesRequest{Kind: kind, Attribute: pb.DirectoryEntry_TARGET, Values: chunk, PageSize: pageSize})
+			&pb.ListDirectoryEntriesRequest{Kind: kind, Attribute: attribute, Values: chunk, PageSize: pageSize})
 		if err != nil {
 			return err
 		}
@@ -35,7 +36,7 @@ func (r *stateReader) readDirectory(
 }
 
 func (r *stateReader) readProvisionedGroups(ctx context.Context, names []string) error {
-	return r.readDirectory(ctx, pb.DirectoryEntry_GROUP, names, func(response *pb.ListDirectoryEntriesResponse) {
+	return r.readDirectory(ctx, pb.DirectoryEntry_GROUP, pb.DirectoryEntry_TARGET, names, func(response *pb.ListDirectoryEntriesResponse) {
 		for _, entry := range response.Entries {
 			r.state.provisionedKeys[newNamedKey(Group, entry.Target)] = true
 		}
@@ -67,12 +68,13 @@ func (r *stateReader) readSubjects(ctx context.Context, items []Item) error {
 		}
 	}
 	var users []*pb.DirectoryEntry
-	if err := r.readDirectory(ctx, pb.DirectoryEntry_USER, subjects, func(response *pb.ListDirectoryEntriesResponse) {
+	addResponse := func(response *pb.ListDirectoryEntriesResponse) {
 		users = append(users, response.Entries...)
 		for _, reuse := range response.Reuses {
 			r.state.reuseIndexesBySubject[reuse.Subject] = reuse.Index
 		}
-	}); err != nil {
+	}
+	if err := r.readDirectory(ctx, pb.DirectoryEntry_USER, pb.DirectoryEntry_TARGET, subjects, addResponse); err != nil {
 		return err
 	}
 	return r.searchReuses(ctx, items, users)
