@@ -11,30 +11,26 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/storage/memorykv"
+	"polaris.example/grantd/internal/wire"
 )
 
 // The leader still hears a quorum, which includes the voter whose disk hangs. The two voters that it cannot hear get its heartbeats.
 func TestLeaderThatHearsAHungVoterAndOneOtherHandsOver(t *testing.T) {
-	for _, lacksAppliedHashes := range []bool{false, true} {
-		t.Run(fmt.Sprint("lacks applied hashes: ", lacksAppliedHashes), func(t *testing.T) {
-			s := newScenario(t, Options{Seed: 1})
-			if lacksAppliedHashes {
-				// A voter that commits what another has applied confirms its rounds, and so reports its leader cost.
-				s.network.intercept = removeAppliedHash
-			}
-			leader, hung := s.getLeader(), s.getMachine("c1")
-			target := s.requireGrant(leader, time.Hour)
-			unheard := s.getOthers(leader, hung, s.getMachine("a1"))
-			s.network.blockTraffic(unheard, []*machine{leader})
-			s.network.blockTraffic(s.getOthers(leader, hung, s.getMachine("a1"), s.getMachine("a2")), []*machine{hung})
-			s.network.blockTraffic([]*machine{hung}, s.getMachines("a1"))
-			hung.process.minTaskDelay = time.Hour
-			s.runFor(failoverTimeout)
-			if _, failure := s.writeAndWait(s.getMachine("a1"), newRevokeWrite(s.newOperationID(), target.GrantId)); failure != nil {
-				t.Fatalf("the revoke failed: %v", failure)
-			}
-		})
-	}
+	runWithAndWithoutAppliedHashes(t, func(t *testing.T, intercept func(link, *wire.Envelope) bool) {
+		s := newScenario(t, Options{Seed: 1})
+		s.network.intercept = intercept
+		leader, hung := s.getLeader(), s.getMachine("c1")
+		target := s.requireGrant(leader, time.Hour)
+		unheard := s.getOthers(leader, hung, s.getMachine("a1"))
+		s.network.blockTraffic(unheard, []*machine{leader})
+		s.network.blockTraffic(s.getOthers(leader, hung, s.getMachine("a1"), s.getMachine("a2")), []*machine{hung})
+		s.network.blockTraffic([]*machine{hung}, s.getMachines("a1"))
+		hung.process.minTaskDelay = time.Hour
+		s.runFor(failoverTimeout)
+		if _, failure := s.writeAndWait(s.getMachine("a1"), newRevokeWrite(s.newOperationID(), target.GrantId)); failure != nil {
+			t.Fatalf("the revoke failed: %v", failure)
+		}
+	})
 }
 
 // The leader hears a quorum that includes the hung disk. The other four voters are healthy and connected.

@@ -151,8 +151,11 @@ func TestTwoFaultsAtTheLongestRoundTripStallNoWriteBeyondACheckTimeout(t *testin
 
 // The check replicas have no lease, and learn of each commit a round trip after the voters of their site.
 func TestDistantCheckReplicasDoNotCountAsLagging(t *testing.T) {
-	s := newDistantScenario(t, Options{Seed: 1, DisableLeases: true, CheckReplicaCount: 3, RoundTrips: maxRoundTrips})
-	s.requireGrant(s.machines[0], time.Hour)
-	s.streamChecks(s.machines[voterCount:], 2*time.Second, s.expectAllowed, modeUnary)
-	s.runFor(2*time.Second + callTimeout)
+	runWithAndWithoutAppliedHashes(t, func(t *testing.T, intercept func(link, *wire.Envelope) bool) {
+		s := newDistantScenario(t, Options{Seed: 1, DisableLeases: true, CheckReplicaCount: 3, RoundTrips: maxRoundTrips})
+		s.network.intercept = intercept
+		s.requireGrant(s.machines[0], time.Hour)
+		s.streamChecks(s.machines[voterCount:], 2*time.Second, s.expectAllowed, modeUnary)
+		s.runFor(2*time.Second + callTimeout)
+	})
 }

@@ -138,7 +138,11 @@ func TestFaultyCallerClockHidesNoFreeze(t *testing.T) {
 
 // Explain decides by the interval of a read. A round can be confirmed before the estimate counts its evidence.
 func TestReadAfterAFreezeGetsANewInterval(t *testing.T) {
-	s := newScenario(t, Options{Seed: 1, MayFreeze: true})
+	runWithSeveralSeeds(t, verifyReadAfterAFreeze)
+}
+
+func verifyReadAfterAFreeze(t *testing.T, seed uint64) {
+	s := newScenario(t, Options{Seed: seed, MayFreeze: true})
 	c1 := s.getMachine("c1")
 	// Site a's old evidence and the local witness then outvote site b's new evidence.
 	s.network.partitionMachines([]*machine{c1}, s.getMachines("a1", "a2"))

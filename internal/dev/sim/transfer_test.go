@@ -63,6 +63,12 @@ func TestTransferThatRaftOvertakesIsDiscarded(t *testing.T) {
 	s.expectReasonAt(s.machines, pb.Reason_REVOKED)
 }
 
+// runWithAndWithoutAppliedHashes is for a rule whose absence the commit of what another voter has applied would mask.
+func runWithAndWithoutAppliedHashes(t *testing.T, test func(t *testing.T, intercept func(link, *wire.Envelope) bool)) {
+	t.Run("with applied hashes", func(t *testing.T) { test(t, nil) })
+	t.Run("without applied hashes", func(t *testing.T) { test(t, removeAppliedHash) })
+}
+
 // removeAppliedHash is a network.intercept that drops no message. It keeps a voter from committing what another has applied.
 func removeAppliedHash(_ link, envelope *wire.Envelope) bool {
 	progress := cmp.Or(envelope.GetProgress(), envelope.GetLeaseRequest().GetProgress(), envelope.GetLeaseReply().GetProgress())
