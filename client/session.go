@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -43,12 +44,22 @@ type session struct {
 type sessionContext struct {
 	context.Context
 	monitor *sessionMonitor
+	// register is nil unless the registration is delayed until registerAt. Only its first call has an effect.
+	register   func()
+	registerAt time.Duration
 }
 
 // Err first ends the sessions that are due, because the caller can run before the monitor's timer after a stall of the process.
 // Done must not do so: the cancellation of a nested session calls it with the monitor's mutex.
-func (c sessionContext) Err() error {
-	if c.Context.Err() == nil && readClock() >= time.Duration(c.monitor.dueAt.Load()) {
+func (c *sessionContext) Err() error {
+	if err := c.Context.Err(); err != nil {
+		return err
+	}
+	now := readClock()
+	if c.register != nil && now >= c.registerAt {
+		c.register()
+	}
+	if now >= time.Duration(c.monitor.dueAt.Load()) {
 		c.monitor.advanceTime()
 	}
 	return c.Context.Err()
@@ -81,7 +92,7 @@ func (c *Client) StartSession(ctx context.Context, query Query) (session context
 	if cause := context.Cause(s.ctx); ctx.Err() == nil && cause != nil && !errors.Is(cause, ErrDenied) {
 		return nil, nil, cause
 	}
-	return sessionContext{s.ctx, c.sessions}, func() { s.cancel(nil) }, nil
+	return &sessionContext{Context: s.ctx, monitor: c.sessions}, func() { s.cancel(nil) }, nil
 }
 
 // ContinueSession is [Client.StartSession] for a caller that has made the first check itself.
@@ -105,13 +116,14 @@ func (c *Client) ContinueSession(
 	case c.getExpiryLead(decision, checkedAt) < c.getNearExpiryLead():
 		c.registerSession(s, decision, checkedAt, minRegistrationLead)
 	default:
-		timer := time.AfterFunc(registrationDelay, func() { c.sessions.addSession(s, decision, checkedAt) })
-		return sessionContext{s.ctx, c.sessions}, func() {
+		register := sync.OnceFunc(func() { c.sessions.addSession(s, decision, checkedAt) })
+		timer := time.AfterFunc(registrationDelay, register)
+		return &sessionContext{Context: s.ctx, monitor: c.sessions, register: register, registerAt: readClock() + registrationDelay}, func() {
 			timer.Stop()
 			s.cancel(nil)
 		}
 	}
-	return sessionContext{s.ctx, c.sessions}, func() { s.cancel(nil) }
+	return &sessionContext{Context: s.ctx, monitor: c.sessions}, func() { s.cancel(nil) }
 }
 
 func newSession(ctx context.Context, query Query) *session {

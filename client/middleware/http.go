@@ -57,7 +57,7 @@ func serveSession(response *guardedResponse, next http.Handler, request *http.Re
 			panic(http.ErrAbortHandler)
 		}
 	}()
-	request = request.WithContext(response.request)
+	request = request.WithContext(requestContext{response.request, response})
 	if request.Body != nil && request.Body != http.NoBody {
 		request.Body = guardedBody{request.Body, response}
 	}

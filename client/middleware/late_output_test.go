@@ -2,10 +2,13 @@ package middleware_test
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"net/http/httptest"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
@@ -164,4 +167,37 @@ func TestPanicInASendReachesTheHandler(t *testing.T) {
 	// The stream below recordedStream is nil.
 	_ = interceptCall(nil, recordedStream{ctx: t.Context()}, &grpc.StreamServerInfo{},
 		func(_ any, stream grpc.ServerStream) error { return stream.SendMsg(wrapperspb.String("")) })
+}
+
+// stalledSession is a session after a stall of the process: its access has expired, and it ends at the next call of Err.
+type stalledSession struct {
+	context.Context
+	revocableChecker
+	hasExpired atomic.Bool
+}
+
+func (s *stalledSession) ContinueSession(ctx context.Context, query client.Query, decision client.Decision, sentAt time.Time,
+) (_ context.Context, cancel context.CancelFunc) {
+	s.Context, cancel = s.revocableChecker.ContinueSession(ctx, query, decision, sentAt)
+	return s, cancel
+}
+
+func (s *stalledSession) Err() error {
+	if s.hasExpired.Swap(false) {
+		s.revokeAccess()
+	}
+	return s.Context.Err()
+}
+
+func TestRequestContextHasEndedAtItsFirstUseAfterAStall(t *testing.T) {
+	session := &stalledSession{revocableChecker: make(revocableChecker, 1)}
+	guardHandler := middleware.NewHTTPMiddleware(session, func(*http.Request) (client.Query, error) { return client.Query{}, nil })
+	var errorBefore, causeAfter error
+	guardHandler(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		errorBefore = request.Context().Err()
+		session.hasExpired.Store(true)
+		causeAfter = context.Cause(request.Context())
+	})).ServeHTTP(httptest.NewRecorder(), httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/a", nil))
+	testutil.RequireNoError(t, errorBefore)
+	testutil.RequireEqual(t, "whether the cause matches ErrDenied", errors.Is(causeAfter, client.ErrDenied), true)
 }

@@ -40,6 +40,19 @@ func newGuardedResponse(session context.Context, endSession context.CancelFunc, 
 	return r
 }
 
+// requestContext is the handler's context. It is no child of the session, so its Err asks the session, which reads the clock.
+type requestContext struct {
+	context.Context
+	response *guardedResponse
+}
+
+func (c requestContext) Err() error {
+	if c.Context.Err() == nil && findRefusal(c.response.session) != nil {
+		c.response.cancelRequest(context.Cause(c.response.session))
+	}
+	return c.Context.Err()
+}
+
 // abortIfRefused interrupts the reads and writes that are in progress.
 func (r *guardedResponse) abortIfRefused() {
 	r.mutex.Lock()

@@ -6,5 +6,5 @@
   left within 3 ms of the session's end. The other three ended within 0.4 ms of each other on two clients of that program, and their record has no writes around that time.
 - **Attempt:** a three-minute run of the same checker on version 0.6.0, with kills, pauses and a detector of stalls, had no stall and no late end among 1,888 sessions.
 - **Partial fix:** after a stall, the program's own goroutines could run before the timer that ends the session, and `Err` then still returned nil. `Err` now reads the clock, and first ends the sessions that are due.
-  `Done`, derived contexts and the first 200 ms of a continued session still wait for the timer.
-- **Test:** `TestSessionHasEndedAtItsFirstUseAfterAStall`. The four recorded cases have not been reproduced. A process that does not run cannot end its work.
+  `Done` and [derived contexts](derived-context-ends-late.md) still wait for the timer.
+- **Test:** `TestSessionHasEndedAtItsFirstUseAfterAStall`. `TestKnownIssueDoneAndDerivedContextsEndLateAfterAStall` is expected to fail. The four recorded cases have not been reproduced. A process that does not run cannot end its work.
