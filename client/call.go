@@ -75,6 +75,7 @@ func runAttempts[Response any](
 	v := &invocation[Response]{
 		failover: failover{router: &c.router, hedging: request.hedging, isRepeated: request.isRepeated},
 		ctx:      ctx, sendAttempt: sendAttempt, outcomes: make(chan callOutcome[Response]), timer: time.NewTimer(time.Hour),
+		isWrite: request.isRepeated && request.method != "",
 	}
 	defer v.timer.Stop()
 	outcome := v.waitForOutcome()
@@ -93,6 +94,8 @@ type invocation[Response any] struct {
 	sendAttempt func(context.Context, *replica) callOutcome[Response]
 	outcomes    chan callOutcome[Response]
 	timer       *time.Timer
+	// isWrite is true for a repeated unary call, and false for a read or the opening of a stream.
+	isWrite bool
 	// latest is the replica that was asked last. It is nil while timer measures a retry delay.
 	latest       *replica
 	latestSentAt time.Duration
@@ -113,6 +116,9 @@ func (v *invocation[Response]) waitForOutcome() callOutcome[Response] {
 				v.handleSuccess(now)
 				v.refundHedges(outcome.replica, now-outcome.sentAt)
 				v.router.hedgeBudget.countResults(now, outcome.replica, 1)
+				if v.isWrite && outcome.err != nil && outcome.err.Reason == ReasonUnauthenticated {
+					return v.waitForOtherAttempts(outcome)
+				}
 				return outcome
 			}
 			failed.isAmbiguous, failed.response = outcome.isAmbiguous, cmp.Or(failed.response, outcome.response)
@@ -128,6 +134,26 @@ func (v *invocation[Response]) waitForOutcome() callOutcome[Response] {
 		failed.err = cmp.Or(v.err, first.newTimeoutError(startedAt, readClock()))
 	}
 	return failed
+}
+
+// waitForOtherAttempts returns refused unless an outstanding attempt succeeds within Config.CheckTimeout. A write can end the
+// caller's own credential. Its hedge then fails to authenticate before the first attempt is acknowledged, and so does every retry.
+func (v *invocation[Response]) waitForOtherAttempts(refused callOutcome[Response]) callOutcome[Response] {
+	v.timer.Reset(v.router.client.config.CheckTimeout)
+	for len(v.outstanding) > 0 {
+		select {
+		case outcome := <-v.outcomes:
+			v.removeAttempt(outcome.replica)
+			refused.isAmbiguous = refused.isAmbiguous || outcome.isAmbiguous
+			if outcome.err == nil {
+				outcome.isAmbiguous = refused.isAmbiguous
+				return outcome
+			}
+		case <-v.timer.C:
+			return refused
+		}
+	}
+	return refused
 }
 
 func (v *invocation[Response]) retryAttempt(failed callOutcome[Response]) {
