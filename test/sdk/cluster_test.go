@@ -61,6 +61,12 @@ func TestPackages(t *testing.T) {
 			if f.name == "java" {
 				t.Run("an asynchronous redirect ends with its access", f.testAsynchronousRedirectEndsWithItsAccess)
 				t.Run("a WebSocket ends with its access", f.testWebSocketEndsWithItsAccess)
+				t.Run("a fragmented message ends with its access", f.testFragmentedMessageEndsWithItsAccess)
+				t.Run("a WebSocket that cannot be guarded is refused", f.testUnguardableWebSocketIsRefused)
+				t.Run("a buffered asynchronous response ends with its access", f.testBufferedAsynchronousResponseEndsWithItsAccess)
+			}
+			if f.name != "typescript" {
+				t.Run("known issue: a truncated HTTP 1.0 response looks complete", f.testKnownIssueTruncatedHTTP10ResponseLooksComplete)
 			}
 			t.Run("the middleware protects the service", f.testMiddleware)
 		})

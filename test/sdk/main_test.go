@@ -64,7 +64,7 @@ var languages = []language{
 			(cd source/sdk/java && MAVEN_OPTS=-XX:TieredStopAtLevel=1 mvn --batch-mode --quiet --settings settings-debian.xml package)
 			cp source/sdk/java/target/grantd-*.jar grantd.jar
 			javac -Xlint:all,-serial,-path,-classfile -Werror -d . -cp ` + javaClassPath + ` source/sdk/java/src/conformance/*.java`,
-		unitTestScript: "java -cp " + javaClassPath + " ClientTest",
+		unitTestScript: "java -cp " + javaClassPath + " ClientTest; java -cp " + javaClassPath + " grantd.WebSocketGuardTest",
 		serviceCommand: []string{"java", "-cp", javaClassPath, "Service"}, benchmarkCommand: []string{"java", "-cp", javaClassPath, "Benchmark"},
 	},
 }

@@ -47,9 +47,24 @@ func (f *fixture) testResponseCrossesABoundaryOfMemberships(t *testing.T) {
 	testutil.RequireEqual(t, "the count of checks", checkCount.Load(), 4)
 }
 
-func (f *fixture) testAsynchronousRedirectEndsWithItsAccess(t *testing.T) {
+// withRevokingAgent returns a fixture whose service gets one allow, and then denials.
+func (f *fixture) withRevokingAgent(t *testing.T) *fixture {
 	scripted, _ := f.withScriptedAgent(t,
 		formatDecision("ALLOWED", "11:00:00", "11:00:00.040", "12:00:00"), formatDecision("REVOKED", "11:00:01", "11:00:01.040", "12:00:00"))
-	statusCode, _ := scripted.sendRequest(t, http.MethodGet, "/async/redirect", http.Header{"X-Subject": {t.Name()}}, nil)
+	return scripted
+}
+
+func (f *fixture) testAsynchronousRedirectEndsWithItsAccess(t *testing.T) {
+	statusCode, _ := f.withRevokingAgent(t).sendRequest(t, http.MethodGet, "/async/redirect", http.Header{"X-Subject": {t.Name()}}, nil)
 	testutil.RequireEqual(t, "HTTP status", statusCode, http.StatusForbidden)
+}
+
+// At /async/buffered, the servlet writes a line before the revoke and one after it, flushes neither, and completes the response.
+// At /async/blocking, its first write throws in the container's thread, so nothing in the servlet completes the response.
+func (f *fixture) testBufferedAsynchronousResponseEndsWithItsAccess(t *testing.T) {
+	for _, path := range []string{"/async/buffered", "/async/blocking"} {
+		statusCode, body := f.withRevokingAgent(t).sendRequest(t, http.MethodGet, path, http.Header{"X-Subject": {t.Name()}}, nil)
+		testutil.RequireEqual(t, "HTTP status of "+path, statusCode, http.StatusForbidden)
+		testutil.RequireEqual(t, "whether the body has the first line", strings.Contains(string(body), "first line"), false)
+	}
 }

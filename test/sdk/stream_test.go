@@ -73,12 +73,6 @@ func (f *fixture) testResponseEndsWithItsAccess(t *testing.T) {
 		first = f.grantStream(t, time.Hour)
 		stream = f.openStream(t, "async")
 		revokeGrant(first)
-		_, err := io.Copy(io.Discard, stream)
-		if errors.Is(err, context.DeadlineExceeded) {
-			t.Fatal("the asynchronous response has outlasted the revoke")
-		}
-		testutil.ExpectFailure(t, "looks complete", func() error {
-			return map[bool]error{true: errors.New("the truncated response looks complete")}[err == nil]
-		})
+		requireBrokenStream(t, stream, "after the revoke of an asynchronous request")
 	}
 }

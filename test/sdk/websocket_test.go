@@ -19,6 +19,11 @@ import (
 // These are the first byte of a final frame.
 const textFrame, closeFrame byte = 0x81, 0x88
 
+// These are the first byte of a frame that is not final.
+const firstFragment, nextFragment byte = 0x01, 0x00
+
+const policyViolationCode, tryAgainLaterCode = 1008, 1013
+
 func newHandshakeHeader() http.Header {
 	return http.Header{
 		"Connection": {"Upgrade"}, "Upgrade": {"websocket"}, "Sec-Websocket-Version": {"13"}, "Sec-Websocket-Key": {"AAAAAAAAAAAAAAAAAAAAAA=="},
@@ -31,10 +36,10 @@ type webSocket struct {
 	connection io.ReadWriteCloser
 }
 
-func (f *fixture) openWebSocket(t *testing.T) webSocket {
+func (f *fixture) openWebSocket(t *testing.T, path string) webSocket {
 	t.Helper()
 	ctx := harness.NewContext(t)
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, f.baseURL+"/reports/live", nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, f.baseURL+path, nil)
 	harness.RequireNoError(t, err)
 	request.Header = newHandshakeHeader()
 	request.Header.Set("X-Subject", t.Name())
@@ -65,8 +70,12 @@ func (s webSocket) requireClose(expectedCode uint16) {
 	s.requireFrame(closeFrame, string(binary.BigEndian.AppendUint16(nil, expectedCode)))
 }
 
+func (f *fixture) getMessageCount(t *testing.T) string {
+	_, content := f.sendRequest(t, http.MethodGet, "/message-count", http.Header{}, nil)
+	return string(content)
+}
+
 func (f *fixture) testWebSocketEndsWithItsAccess(t *testing.T) {
-	const policyViolationCode, tryAgainLaterCode = 1008, 1013
 	grantAccess := func(ttl time.Duration) *pb.RevokeRequest {
 		request := newGrantRequest(t, "reports/live")
 		request.Ttl = durationpb.New(ttl)
@@ -78,12 +87,8 @@ func (f *fixture) testWebSocketEndsWithItsAccess(t *testing.T) {
 		_, err := f.admin.Revoke(t.Context(), request)
 		harness.RequireNoError(t, err)
 	}
-	getMessageCount := func() string {
-		_, content := f.sendRequest(t, http.MethodGet, "/message-count", http.Header{}, nil)
-		return string(content)
-	}
 	first := grantAccess(time.Hour)
-	socket, second := f.openWebSocket(t), grantAccess(time.Hour)
+	socket, second := f.openWebSocket(t, "/reports/live"), grantAccess(time.Hour)
 	revokeGrant(first)
 	for range 8 {
 		time.Sleep(200 * time.Millisecond)
@@ -95,17 +100,44 @@ func (f *fixture) testWebSocketEndsWithItsAccess(t *testing.T) {
 	// The server may already have closed the connection. Otherwise it does so after both frames.
 	_, _ = socket.sendFrame(textFrame, "revoked"), socket.sendFrame(closeFrame, "")
 	_, _ = io.Copy(io.Discard, socket.connection)
-	testutil.RequireEqual(t, "the count of messages that reached the endpoint", getMessageCount(), "8")
+	testutil.RequireEqual(t, "the count of messages that reached the endpoint", f.getMessageCount(t), "8")
 
 	first = grantAccess(time.Hour)
-	socket = f.openWebSocket(t)
+	socket = f.openWebSocket(t, "/reports/live")
 	grantAccess(2 * time.Second)
 	revokeGrant(first)
 	socket.requireClose(policyViolationCode)
 
 	grantAccess(time.Hour)
-	socket = f.openWebSocket(t)
+	socket = f.openWebSocket(t, "/reports/live")
 	harness.RequireNoError(t, f.cluster.Kill(t.Context(), f.name))
 	socket.requireClose(tryAgainLaterCode)
 	harness.StartAgent(t, f.cluster, f.name, "c")
+}
+
+func (f *fixture) testFragmentedMessageEndsWithItsAccess(t *testing.T) {
+	result, err := f.admin.Grant(t.Context(), newGrantRequest(t, "reports/upload"))
+	harness.RequireNoError(t, err)
+	socket := f.openWebSocket(t, "/reports/upload")
+	harness.RequireNoError(t, socket.sendFrame(firstFragment, "allowed"))
+	socket.requireFrame(textFrame, "allowed")
+	expectedCount := f.getMessageCount(t)
+	_, err = f.admin.Revoke(t.Context(), &pb.RevokeRequest{GrantId: result.GetGrant().GetGrantId()})
+	harness.RequireNoError(t, err)
+	socket.requireClose(policyViolationCode)
+	// The client never answers the close frame. The server may already have closed the connection.
+	_ = socket.sendFrame(nextFragment, "revoked")
+	_, _ = io.Copy(io.Discard, socket.connection)
+	testutil.RequireEqual(t, "the count of fragments that reached the endpoint", f.getMessageCount(t), expectedCount)
+}
+
+// The application at /foreign lacks Tomcat's implementation of WebSockets.
+func (f *fixture) testUnguardableWebSocketIsRefused(t *testing.T) {
+	_, err := f.admin.Grant(t.Context(), newGrantRequest(t, "reports/live"))
+	harness.RequireNoError(t, err)
+	for expectedStatus, header := range map[int]http.Header{http.StatusOK: {}, http.StatusNotImplemented: newHandshakeHeader()} {
+		header.Set("X-Subject", t.Name())
+		statusCode, _ := f.sendRequest(t, http.MethodGet, "/foreign/reports/live", header, nil)
+		testutil.RequireEqual(t, "HTTP status", statusCode, expectedStatus)
+	}
 }

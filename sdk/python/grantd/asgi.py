@@ -1,6 +1,8 @@
 """Middleware for ASGI applications on asyncio, such as those of Starlette, FastAPI and Django."""
 
 import asyncio
+import re
+import sys
 import time
 from collections.abc import Awaitable, Callable, Collection
 from concurrent.futures import ThreadPoolExecutor
@@ -15,6 +17,13 @@ from grantd.messages import CheckRequest, CheckResponse
 __all__ = ["GrantdMiddleware", "Scope"]
 
 MAX_CONCURRENT_CHECK_COUNT = 64
+FILE_EXTENSIONS = ("http.response.pathsend", "http.response.zerocopysend")
+
+
+def is_server_buffer_unbounded() -> bool:
+    """Granian before version 2.8 accepts all parts of a body at once, so a file in parts would only fill its memory."""
+    version = getattr(sys.modules.get("granian"), "__version__", None)
+    return version is not None and [int(number) for number in re.findall(r"\d+", version)] < [2, 8]
 
 
 class GrantdMiddleware:
@@ -53,6 +62,9 @@ class GrantdMiddleware:
         except (GrantdError, TimeoutError) as error:
             await response.refuse_request(get_status(error))
             return
+        # With these extensions, one message hands a whole file to the server, and no revoke can end its download.
+        if (extensions := scope.get("extensions")) and not is_server_buffer_unbounded():
+            scope["extensions"] = {name: options for name, options in extensions.items() if name not in FILE_EXTENSIONS}
         await response.run_app(self._app, partial(self._start_session, check, decision, sent_at))
 
     def _start_session(

@@ -10,6 +10,7 @@ import time
 import unittest
 from collections.abc import MutableMapping
 from datetime import UTC, datetime, timedelta
+from types import SimpleNamespace
 from typing import Any
 from unittest.mock import AsyncMock, patch
 
@@ -166,6 +167,15 @@ class ClientTest(unittest.TestCase):
             asyncio.run(GrantdMiddleware(app, self.client, lambda _: ALLOWED_CHECK)({"type": "http", "path": "/"}, AsyncMock(), send))
         self.assertEqual(send.await_args_list[0].args[0]["status"], 200)
 
+    def test_app_cannot_hand_a_whole_file_to_a_server_that_waits_for_its_client(self) -> None:
+        names = ["http.response.trailers", "http.response.pathsend", "http.response.zerocopysend"]
+        for version, expected in ((None, names[:1]), ("2.8.0", names[:1]), ("2.10.1", names[:1]), ("2.7.9", names)):
+            app, scope = AsyncMock(), {"type": "http", "path": "/", "extensions": dict.fromkeys(names)}
+            with patch.dict("sys.modules", granian=version and SimpleNamespace(__version__=version)):
+                asyncio.run(GrantdMiddleware(app, self.client, lambda _: ALLOWED_CHECK)(scope, AsyncMock(), AsyncMock()))
+            self.assertEqual(list(app.await_args_list[0].args[0]["extensions"]), expected, version)
+
+    # Applications keep this extension under Granian before version 2.8.
     @unittest.expectedFailure
     def test_known_issue_revoke_does_not_end_a_file_that_the_server_sends(self) -> None:
         with self.assertRaises(ConnectionAbortedError):

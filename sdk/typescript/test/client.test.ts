@@ -2,7 +2,8 @@
 
 import assert from "node:assert/strict";
 import { once } from "node:events";
-import type { AddressInfo } from "node:net";
+import { IncomingMessage, ServerResponse } from "node:http";
+import { type AddressInfo, Socket } from "node:net";
 import { test } from "node:test";
 import express from "express";
 import { Client, createMiddleware } from "grantd";
@@ -74,4 +75,30 @@ test("output after a blocked event loop waits for a check", async (context) => {
   assert.equal(await (await fetch(url)).text(), "complete");
   await assert.rejects(fetch(`${url}/revoke`), TypeError);
   client.close();
+});
+
+// On a saturated event loop, each iteration is a tick of the poller, and a check takes several.
+test("late ticks do not end a request whose check is in progress", async (context) => {
+  let now = 0;
+  let runTick = () => {};
+  context.mock.method(performance, "now", () => now);
+  context.mock.method(globalThis, "setInterval", (callback: () => void) => {
+    runTick = callback;
+    return { unref: () => 1 };
+  });
+  const allow = { allowed: true, expires_at: "2030-01-01T01:00:00Z", interval: { latest: "2030-01-01T00:00:00Z" } };
+  const client = { requireAccess: async () => allow, batchCheck: () => new Promise(() => {}) } as unknown as Client;
+  const request = new IncomingMessage(new Socket());
+  const response = Object.assign(new ServerResponse(request), { locals: {}, sendStatus: () => assert.fail("the request is refused") });
+  await createMiddleware(client, () => ({ subject: "user:saturated", action: "read", resource: "a" }))(request, response, assert.ifError);
+  const runTicks = (count: number, periodMs: number) => {
+    for (let index = 0; index < count; index++) {
+      now += periodMs;
+      runTick();
+    }
+  };
+  runTicks(8, 1_000);
+  assert.equal(request.socket.destroyed, false);
+  runTicks(4, 250);
+  assert.equal(request.socket.destroyed, true);
 });

@@ -22,11 +22,13 @@ import jakarta.servlet.http.HttpServletResponse;
 import jakarta.websocket.OnMessage;
 import jakarta.websocket.server.ServerEndpoint;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -58,6 +60,16 @@ public final class Service extends HttpServlet {
     }
   }
 
+  /** A WebSocket that counts and echoes the fragments of its messages. */
+  @ServerEndpoint("/reports/upload")
+  public static final class ReportUpload {
+    @OnMessage
+    public String echoFragment(String fragment, boolean isLast) {
+      MESSAGE_COUNT.incrementAndGet();
+      return fragment;
+    }
+  }
+
   public static void main(String[] arguments) throws LifecycleException {
     Tomcat tomcat = new Tomcat();
     tomcat.setPort(Integer.parseInt(arguments[0]));
@@ -65,8 +77,13 @@ public final class Service extends HttpServlet {
     Context root = tomcat.addContext("", null);
     root.setIgnoreAnnotations(true);
     // A standalone Tomcat also adds its filter for WebSockets before the application's filters.
-    root.addServletContainerInitializer(new WsSci(), Set.of(LiveReport.class));
-    root.addServletContainerInitializer((classes, context) -> new Service().addRoutes(context, new Client(arguments[1])), null);
+    root.addServletContainerInitializer(new WsSci(), Set.of(LiveReport.class, ReportUpload.class));
+    // Like an application in another container, this one lacks Tomcat's implementation of WebSockets.
+    Context foreign = tomcat.addContext("/foreign", null);
+    foreign.setIgnoreAnnotations(true);
+    for (Context application : List.of(root, foreign)) {
+      application.addServletContainerInitializer((classes, context) -> new Service().addRoutes(context, new Client(arguments[1])), null);
+    }
     tomcat.start();
     tomcat.getServer().await();
   }
@@ -116,6 +133,20 @@ public final class Service extends HttpServlet {
         response.setStatus(HttpServletResponse.SC_SEE_OTHER);
         response.setHeader("Location", "/message-count");
       }, CompletableFuture.delayedExecutor(600, TimeUnit.MILLISECONDS)).whenComplete((result, failure) -> context.complete());
+      return;
+    }
+    if (request.getServletPath().equals("/async/buffered")) {
+      AsyncContext context = request.startAsync();
+      PrintWriter writer = response.getWriter();
+      writer.println("first line");
+      CompletableFuture.runAsync(() -> writer.println("last line"), CompletableFuture.delayedExecutor(600, TimeUnit.MILLISECONDS))
+          .whenComplete((result, failure) -> context.complete());
+      return;
+    }
+    if (request.getServletPath().equals("/async/blocking")) {
+      request.startAsync().setTimeout(0);
+      CompletableFuture.runAsync(() -> {}, CompletableFuture.delayedExecutor(600, TimeUnit.MILLISECONDS)).join();
+      response.getWriter().println("first line");
       return;
     }
     if (request.getServletPath().equals("/async/stream")) {

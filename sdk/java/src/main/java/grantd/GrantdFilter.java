@@ -26,11 +26,12 @@ import java.io.Writer;
 import java.util.Collection;
 import java.util.Enumeration;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 
 /**
  * A servlet filter that passes a request on only if its check allows, and fails its reads and writes when that access ends.
- * Only this file and WebSocketGuard need the Servlet API.
+ * Only this file, TomcatResponses and WebSocketGuard need the Servlet API.
  */
 public final class GrantdFilter implements Filter {
   /** The name of the request attribute in which a servlet finds the CheckResponse. */
@@ -66,9 +67,15 @@ public final class GrantdFilter implements Filter {
       response.sendError(getStatus(exception));
       return;
     }
+    if (WebSocketGuard.isUnguardableHandshake(request)) {
+      LOGGER.log(System.Logger.Level.ERROR, "grantd refuses a WebSocket, because the filter can close one at a revoke only in Tomcat. "
+          + "Exclude the endpoint's path from the filter, and call requireAccess at the handshake and for each message.");
+      response.sendError(HttpServletResponse.SC_NOT_IMPLEMENTED);
+      return;
+    }
     request.setAttribute(DECISION_ATTRIBUTE, session.firstDecision);
     try {
-      GuardedResponse guardedResponse = new GuardedResponse(response, session);
+      GuardedResponse guardedResponse = new GuardedResponse(request, response, session);
       chain.doFilter(new GuardedRequest(request, guardedResponse, session), guardedResponse);
       if (!request.isAsyncStarted()) {
         // The container has yet to send the buffered response, and its end.
@@ -81,6 +88,10 @@ public final class GrantdFilter implements Filter {
       }
       response.reset();
       response.sendError(getStatus(session.getRefusal()));
+      if (request.isAsyncStarted()) {
+        // The container would do so if it got the exception.
+        request.getAsyncContext().complete();
+      }
     }
   }
 
@@ -95,11 +106,11 @@ public final class GrantdFilter implements Filter {
 
   /** A request whose reads throw the refusal of a session once that has ended. They check after the data has arrived. */
   private static final class GuardedRequest extends HttpServletRequestWrapper {
-    private final ServletResponse response;
+    private final GuardedResponse response;
     private final Session session;
     private BufferedReader reader;
 
-    GuardedRequest(HttpServletRequest request, ServletResponse response, Session session) {
+    GuardedRequest(HttpServletRequest request, GuardedResponse response, Session session) {
       super(request);
       this.response = response;
       this.session = session;
@@ -149,7 +160,7 @@ public final class GrantdFilter implements Filter {
     }
 
     private <T> T checkRead(T result) {
-      session.requireAccess();
+      response.requireAccess();
       return result;
     }
 
@@ -218,12 +229,30 @@ public final class GrantdFilter implements Filter {
       void writeChunk(int offset, int length) throws IOException;
     }
 
+    private final ServletRequest request;
     private final Session session;
+    private final AtomicBoolean hasThrownRefusal = new AtomicBoolean();
     private volatile boolean isNonBlocking;
 
-    GuardedResponse(HttpServletResponse response, Session session) {
+    GuardedResponse(ServletRequest request, HttpServletResponse response, Session session) {
       super(response);
+      this.request = request;
       this.session = session;
+    }
+
+    /**
+     * Throws the refusal once the access has ended. The exception of an asynchronous servlet reaches neither the filter nor the
+     * container, and that servlet then completes its response. So this method first replaces or aborts such a response.
+     */
+    void requireAccess() {
+      try {
+        session.requireAccess();
+      } catch (GrantdException refusal) {
+        if (!hasThrownRefusal.getAndSet(true) && request.isAsyncStarted() && !replaceIfRefused()) {
+          TomcatResponses.abortResponse(this, refusal);
+        }
+        throw refusal;
+      }
     }
 
     /**
@@ -245,14 +274,14 @@ public final class GrantdFilter implements Filter {
 
     private void writeChunks(int offset, int length, int maxChunkLength, ChunkWriter writer) throws IOException {
       for (int remaining = length; remaining > 0; remaining -= maxChunkLength) {
-        session.requireAccess();
+        requireAccess();
         writer.writeChunk(offset + length - remaining, Math.min(remaining, maxChunkLength));
       }
     }
 
     @Override
     public void flushBuffer() throws IOException {
-      session.requireAccess();
+      requireAccess();
       super.flushBuffer();
     }
 
@@ -293,7 +322,7 @@ public final class GrantdFilter implements Filter {
 
     @Override
     public void sendRedirect(String location) throws IOException {
-      session.requireAccess();
+      requireAccess();
       super.sendRedirect(location);
     }
 
@@ -308,7 +337,7 @@ public final class GrantdFilter implements Filter {
       return new PrintWriter(new GuardedWriter(writer)) {
         @Override
         public boolean checkError() {
-          session.requireAccess();
+          requireAccess();
           return writer.checkError();
         }
       };
@@ -324,7 +353,7 @@ public final class GrantdFilter implements Filter {
 
       @Override
       public void write(int value) throws IOException {
-        session.requireAccess();
+        requireAccess();
         stream.write(value);
       }
 
@@ -338,19 +367,19 @@ public final class GrantdFilter implements Filter {
       /** The container's stream can use the response's encoding, whereas ServletOutputStream accepts only ISO 8859-1. */
       @Override
       public void print(String text) throws IOException {
-        session.requireAccess();
+        requireAccess();
         stream.print(text);
       }
 
       @Override
       public void flush() throws IOException {
-        session.requireAccess();
+        requireAccess();
         stream.flush();
       }
 
       @Override
       public void close() throws IOException {
-        session.requireAccess();
+        requireAccess();
         stream.close();
       }
 
@@ -381,13 +410,13 @@ public final class GrantdFilter implements Filter {
 
       @Override
       public void flush() throws IOException {
-        session.requireAccess();
+        requireAccess();
         writer.flush();
       }
 
       @Override
       public void close() throws IOException {
-        session.requireAccess();
+        requireAccess();
         writer.close();
       }
     }

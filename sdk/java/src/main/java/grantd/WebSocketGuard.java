@@ -1,11 +1,13 @@
 package grantd;
 
+import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpUpgradeHandler;
 import java.lang.reflect.Field;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
-import java.util.Map;
+import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -24,8 +26,10 @@ final class WebSocketGuard {
   private static final long OPEN_POLL_NANOS = Duration.ofMillis(100).toNanos();
   private static final long MAX_CHECK_LATENESS_NANOS = Duration.ofMillis(250).toNanos();
   private static final long LATE_CHECK_TIMEOUT_NANOS = Duration.ofMillis(750).toNanos();
-  /** Tomcat delivers the rest of a message that has begun until the client answers the close frame, or this many milliseconds pass. */
-  private static final String CLOSE_TIMEOUT_PROPERTY = "org.apache.tomcat.websocket.SESSION_CLOSE_TIMEOUT";
+  /** How long the client has to receive the close frame. Closing a connection with unread input resets it, which can discard that frame. */
+  private static final long CLOSE_DELAY_NANOS = Duration.ofMillis(500).toNanos();
+  private static final String SERVER_CONTAINER_ATTRIBUTE = "jakarta.websocket.server.ServerContainer";
+  private static final String TOMCAT_PACKAGE_PREFIX = "org.apache.tomcat.websocket.";
 
   private static final System.Logger LOGGER = System.getLogger("grantd");
   /** A check and a close can both block, so the number of threads has no limit. */
@@ -34,6 +38,11 @@ final class WebSocketGuard {
     thread.setDaemon(true);
     return thread;
   });
+
+  /** A task that calls the WebSocket API. */
+  private interface ReflectiveTask {
+    void runTask() throws ReflectiveOperationException;
+  }
 
   private final HttpUpgradeHandler handler;
   private final Field socketField;
@@ -44,6 +53,17 @@ final class WebSocketGuard {
     this.handler = handler;
     this.socketField = socketField;
     this.session = session;
+  }
+
+  /** Reports whether request opens a WebSocket that no upgrade handler will show to the filter. HTTP/2 opens one with CONNECT. */
+  static boolean isUnguardableHandshake(HttpServletRequest request) {
+    boolean isHandshake = request.getMethod().equals("CONNECT")
+        || Collections.list(request.getHeaders("Upgrade")).stream().anyMatch(value -> value.toLowerCase(Locale.ROOT).contains("websocket"));
+    return isHandshake && !isTomcatObject(request.getServletContext().getAttribute(SERVER_CONTAINER_ATTRIBUTE));
+  }
+
+  private static boolean isTomcatObject(Object object) {
+    return object != null && object.getClass().getName().startsWith(TOMCAT_PACKAGE_PREFIX);
   }
 
   /** Does nothing if handler has no field for a WebSocket. */
@@ -68,9 +88,13 @@ final class WebSocketGuard {
   }
 
   private void scheduleCheck(long delayNanos) {
+    scheduleTask(delayNanos, this::checkSocket);
+  }
+
+  private static void scheduleTask(long delayNanos, ReflectiveTask task) {
     CompletableFuture.delayedExecutor(delayNanos, TimeUnit.NANOSECONDS, EXECUTOR).execute(() -> {
       try {
-        checkSocket();
+        task.runTask();
       } catch (ReflectiveOperationException exception) {
         LOGGER.log(System.Logger.Level.WARNING, "grantd cannot close a WebSocket", exception);
       }
@@ -106,11 +130,14 @@ final class WebSocketGuard {
     for (Object messageHandler : List.copyOf((Collection<?>) socketType.getMethod("getMessageHandlers").invoke(socket))) {
       socketType.getMethod("removeMessageHandler", loadApiClass("MessageHandler")).invoke(socket, messageHandler);
     }
-    Object properties = socketType.getMethod("getUserProperties").invoke(socket);
-    Map.class.getMethod("put", Object.class, Object.class).invoke(properties, CLOSE_TIMEOUT_PROPERTY, 1L);
     Object closeCode = loadApiClass("CloseReason$CloseCodes").getMethod("getCloseCode", int.class).invoke(null, code);
     Class<?> reasonType = loadApiClass("CloseReason");
     Object reason = reasonType.getConstructor(loadApiClass("CloseReason$CloseCode"), String.class).newInstance(closeCode, "");
+    if (isTomcatObject(socket)) {
+      // Tomcat keeps the handler of a message that has begun, so it must stop reading. It then cannot read the client's close frame.
+      socket.getClass().getMethod("suspend").invoke(socket);
+      scheduleTask(CLOSE_DELAY_NANOS, () -> socket.getClass().getMethod("onClose", reasonType).invoke(socket, reason));
+    }
     socketType.getMethod("close", reasonType).invoke(socket, reason);
   }
 
