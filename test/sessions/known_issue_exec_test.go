@@ -34,3 +34,23 @@ func TestKnownIssueUntracedDescendantOutlivesBothProcessesOfExec(t *testing.T) {
 		return nil
 	})
 }
+
+// The test has the part of cron or systemd: it starts a process when the command asks for one.
+func TestKnownIssueProcessOfAnotherParentOutlivesExec(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, harness.GetSharedCluster(t))
+	grant := f.grantAccess(time.Hour)
+	p := startProgram(t, f.getExecArguments([]string{"--grace-period", "60s"}, "sh", "-c", "echo start a job; sleep 120")...)
+	p.waitForLine("start a job")
+	signalPath := filepath.Join(t.TempDir(), "revoked")
+	job := startProgram(t, "timeout", "120", "sh", "-c", `until [ -e "$0" ]; do sleep 0.1; done; echo survived`, signalPath)
+	f.revokeGrant(grant)
+	_ = p.command.Wait() // Other tests verify the exit code.
+	testutil.RequireNoError(t, os.WriteFile(signalPath, nil, 0o600))
+	testutil.ExpectFailure(t, "survived", func() error {
+		if line, _ := job.output.ReadString('\n'); line != "" {
+			return fmt.Errorf("the job printed %q", line)
+		}
+		return nil
+	})
+}

@@ -3,6 +3,7 @@
 package sessions
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -217,8 +218,7 @@ func TestPostgreSQLAsProcessOneSurvivesTheEndOfASession(t *testing.T) {
 	other.requireExit(2, "administrator command")
 }
 
-// PAM never runs the recipe if both of its rules are missing. The manual states this limit.
-func TestPostgreSQLAdmitsWithoutAGrantOnlyIfBothPAMRulesAreMissing(t *testing.T) {
+func TestPostgreSQLRefusesIfOneOfItsPAMRulesIsMissing(t *testing.T) {
 	_, h, _ := startElevatedHost(t, "connect", "db/orders")
 	isAdmitted := func() bool {
 		return h.startPSQLWithSettings("user=alice dbname=payroll", "SELECT 1").command.Wait() == nil
@@ -228,6 +228,13 @@ func TestPostgreSQLAdmitsWithoutAGrantOnlyIfBothPAMRulesAreMissing(t *testing.T)
 	restoreFallback()
 	testutil.RequireNoError(t, os.Remove(filepath.Join(h.directory, "etc", "pam.d", "grantd-postgresql-payroll")))
 	testutil.RequireEqual(t, "admission without the database's file", isAdmitted(), false)
-	h.editFile("pam.d/other", "auth [", "# auth [")
-	testutil.RequireEqual(t, "admission without both", isAdmitted(), true)
+	t.Run("known issue: both are missing", func(t *testing.T) {
+		h.editFile("pam.d/other", "auth [", "# auth [")
+		testutil.ExpectFailure(t, "without a grant", func() error {
+			if isAdmitted() {
+				return errors.New("PostgreSQL has admitted alice without a grant")
+			}
+			return nil
+		})
+	})
 }
