@@ -2,11 +2,7 @@ package client
 
 import (
 	"context"
-	"crypto/sha256"
 	"crypto/tls"
-	"crypto/x509"
-	"fmt"
-	"slices"
 	"sync"
 
 	"google.golang.org/grpc"
@@ -14,7 +10,6 @@ import (
 	"google.golang.org/grpc/peer"
 
 	pb "polaris.example/grantd/api/grantdv1"
-	"polaris.example/grantd/internal/base/signature"
 	"polaris.example/grantd/internal/base/wait"
 	"polaris.example/grantd/internal/model/trust"
 )
@@ -50,12 +45,9 @@ func (c *Client) ListRetirements() (all []*pb.ServerKeyRetirement) {
 func (s *retirementSet) refuseRetiredServers(config *tls.Config) *tls.Config {
 	result := config.Clone()
 	result.VerifyConnection = func(state tls.ConnectionState) error {
-		leaf := state.PeerCertificates[0]
-		fingerprint := sha256.Sum256(leaf.RawSubjectPublicKeyInfo)
-		retiresLeaf := func(retirement *pb.ServerKeyRetirement) bool { return isRetiredBy(leaf, fingerprint[:], retirement) }
 		for _, retirements := range s.listsBySender.Range {
-			if slices.ContainsFunc(retirements.([]*pb.ServerKeyRetirement), retiresLeaf) {
-				return fmt.Errorf("the server key %.8x is retired: its machine, its certificate or its authority was replaced", fingerprint)
+			if err := trust.CheckServerKey(state.PeerCertificates[0], retirements.([]*pb.ServerKeyRetirement)); err != nil {
+				return err
 			}
 		}
 		if config.VerifyConnection == nil {
@@ -64,18 +56,6 @@ func (s *retirementSet) refuseRetiredServers(config *tls.Config) *tls.Config {
 		return config.VerifyConnection(state)
 	}
 	return result
-}
-
-// isRetiredBy reports whether the issuer of leaf has signed retirement, and has listed keyFingerprint or its own key.
-func isRetiredBy(leaf *x509.Certificate, keyFingerprint []byte, retirement *pb.ServerKeyRetirement) bool {
-	keys, authorityFingerprint := retirement.GetKeyFingerprints(), sha256.Sum256(retirement.GetAuthorityPublicKey())
-	if !trust.ContainsKey(keys, keyFingerprint) && !trust.ContainsKey(keys, authorityFingerprint[:]) {
-		return false
-	}
-	publicKey, err := x509.ParsePKIXPublicKey(retirement.GetAuthorityPublicKey())
-	authority := x509.Certificate{PublicKey: publicKey}
-	return err == nil && authority.CheckSignature(leaf.SignatureAlgorithm, leaf.RawTBSCertificate, leaf.Signature) == nil &&
-		signature.Verify(publicKey, trust.FormatRetirementStatement(retirement), retirement.GetSignature())
 }
 
 // retirementPoller asks the replicas in turn for their retirements. Check streams deliver them sooner,

@@ -200,6 +200,7 @@ func TestClientsRefuseTheServerKeyOfAMachineThatWasReplacedWithoutAQuorum(t *tes
 	d.startMachine("former a1", oldDirectory)
 	oldAddress := description.Nodes[0].GRPCAddress
 	d.waitForCommand(2, "is retired", "node", "list", "--endpoint", oldAddress)
+	d.waitForCommand(2, "is retired", "login", "--no-browser", "--url", description.Nodes[0].HTTPURL)
 	// A command without the directory stores the retirement that another node has sent to an earlier command.
 	configDirectory := t.TempDir()
 	runCommand := func(address string, arguments ...string) string {

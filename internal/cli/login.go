@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -17,6 +18,7 @@ import (
 	"polaris.example/grantd/client"
 	"polaris.example/grantd/internal/config"
 	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/model/trust"
 	"polaris.example/grantd/internal/ops/login"
 	"polaris.example/grantd/internal/server/oidc"
 )
@@ -99,7 +101,7 @@ signed in, unless they are given --cert-file or --token-file.`,
 		if _, err := target.flags.selectTargets(target.description); err != nil {
 			return err
 		}
-		tlsConfig, err := client.NewTLSConfig(target.caFile, "", "")
+		tlsConfig, err := target.newTLSConfig()
 		if err != nil {
 			return err
 		}
@@ -133,6 +135,20 @@ func showSignInURL(output io.Writer, pageURL, userCode string, isBrowserDisabled
 		// Some launchers return only when the browser exits. After a failure, the printed URL remains.
 		go func() { _ = browser.OpenURL(pageURL) }()
 	}
+}
+
+// newTLSConfig returns a configuration that refuses the retired server keys that the other commands refuse.
+func (t loginTarget) newTLSConfig() (*tls.Config, error) {
+	tlsConfig, err := client.NewTLSConfig(t.caFile, "", "")
+	if err != nil {
+		return nil, err
+	}
+	retirements, _ := t.flags.loadRetirements(t.description)
+	verifyChain := tlsConfig.VerifyConnection
+	tlsConfig.VerifyConnection = func(state tls.ConnectionState) error {
+		return cmp.Or(trust.CheckServerKey(state.PeerCertificates[0], retirements), verifyChain(state))
+	}
+	return tlsConfig, nil
 }
 
 func (t loginTarget) openSession(idToken string) (*session, error) {

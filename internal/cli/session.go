@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/client"
 	"polaris.example/grantd/internal/config"
 	"polaris.example/grantd/internal/model/apierror"
@@ -62,25 +63,30 @@ func (f *connectionFlags) openConfiguredSession(output printer, base client.Conf
 	if f.set.Changed("timeout") {
 		base.CheckTimeout = timeout
 	}
-	files := deployment.Deployment(cmp.Or(f.directory, implicitDirectory))
-	// A damaged template.json must not prevent a revocation. The commands that need the file report it.
 	var retirements login.RetirementStore
-	if !f.isPlaintext {
-		retirements = login.OpenRetirementStore(cmp.Or(f.caFile, description.CAFile))
-	}
-	// The directory can be a copy from before a retirement.
-	record, _ := files.LoadTrustRecord()
-	base.Retirements = append(retirements.LoadRetirements(), record.GetRetirements()...)
-	if record != nil {
-		retirements = login.RetirementStore{}
-	}
-	cluster, err := admin.OpenCluster(base, targets, files)
+	base.Retirements, retirements = f.loadRetirements(description)
+	cluster, err := admin.OpenCluster(base, targets, deployment.Deployment(cmp.Or(f.directory, implicitDirectory)))
 	if err != nil {
 		return nil, err
 	}
 	return &session{
 		printer: output, cluster: cluster, client: cluster.Client, isSingleNode: f.node != "", certFile: certFile, retirements: retirements,
 	}, nil
+}
+
+// loadRetirements returns the known retirements of server keys, and the store for further ones. See session.retirements.
+func (f *connectionFlags) loadRetirements(description *config.Description) (known []*pb.ServerKeyRetirement, store login.RetirementStore) {
+	if !f.isPlaintext {
+		store = login.OpenRetirementStore(cmp.Or(f.caFile, description.CAFile))
+	}
+	// A damaged template.json must not prevent a revocation. The commands that need the file report it.
+	record, _ := deployment.Deployment(cmp.Or(f.directory, implicitDirectory)).LoadTrustRecord()
+	// The directory can be a copy from before a retirement.
+	known = append(store.LoadRetirements(), record.GetRetirements()...)
+	if record != nil {
+		store = login.RetirementStore{}
+	}
+	return known, store
 }
 
 // configureSecurity sets the TLS configuration and the token of target, and returns the path of the caller's certificate, if any.
