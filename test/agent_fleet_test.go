@@ -4,6 +4,7 @@ package test
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"net"
@@ -133,6 +134,42 @@ func TestAgentTakeoverFailsNoCaller(t *testing.T) {
 	privateNames, err := filepath.Glob(activated.httpSocket + ".*")
 	harness.RequireNoError(t, err)
 	testutil.RequireEqual(t, "remaining private names", len(privateNames), 1)
+}
+
+func TestAgentTakeoverNeedsARole(t *testing.T) {
+	activated, cluster := newActivatedAgent(t, "service:predecessor"), harness.GetSharedCluster(t)
+	harness.RequireNoError(t, errors.Join(os.Remove(activated.httpSocket), os.Remove(activated.grpcSocket)))
+	waitForSubject := func(socket, expected string) {
+		harness.WaitUntil(t, func() error {
+			if status, err := agent.GetStatus(t.Context(), agent.Address(socket)); status.Subject != expected {
+				return errors.Join(fmt.Errorf("the subject at %s is %q, expected %q", socket, status.Subject, expected), err)
+			}
+			return nil
+		})
+	}
+	startAgent := func(arguments ...string) (process *harness.Process, link string) {
+		link = filepath.Join(t.TempDir(), "l")
+		return harness.StartProgram(t, harness.GetExecutable(t), "", slices.Concat(arguments, []string{"--takeover-link", link})...), link
+	}
+	_, link := startAgent(activated.arguments...)
+	waitForSubject(link, "service:predecessor")
+	subject := "service:" + rand.Text()
+	credentials := issueCredentials(t, cluster, subject)
+	successor, link := startAgent("agent", "--directory", cluster.Directory, "--site", "a", "--cert-file", credentials.CertFile,
+		"--key-file", credentials.KeyFile, "--http-listen", activated.httpSocket, "--grpc-listen", activated.grpcSocket)
+	harness.WaitUntil(t, func() error {
+		if _, err := os.Lstat(link); err == nil {
+			t.Fatal("the agent without a role has taken over the sockets")
+		}
+		if !strings.Contains(successor.GetOutput(t), "has no role") {
+			return errors.New("the agent has not logged its missing role")
+		}
+		return nil
+	})
+	waitForSubject(activated.httpSocket, "service:predecessor")
+	harness.RequireCommand(t, "role", "add", subject, "checker", "--directory", cluster.Directory)
+	waitForSubject(link, subject)
+	waitForSubject(activated.httpSocket, subject)
 }
 
 // requireCallsThroughRestarts keeps four kinds of caller busy while it calls restartAgent several times.

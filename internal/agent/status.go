@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"time"
 
 	"polaris.example/grantd/internal/server/httpapi"
@@ -34,6 +35,11 @@ type Status struct {
 	LocalError string `json:"local_error,omitempty"`
 	// Parent is the address of the replica that feeds the scope.
 	Parent string `json:"parent,omitempty"`
+}
+
+// CanCheckOthers reports whether roles let an agent check other subjects than its own.
+func CanCheckOthers(roles []string) bool {
+	return slices.Contains(roles, "checker") || slices.Contains(roles, "admin")
 }
 
 func (b *backend) serveStatus(writer http.ResponseWriter, request *http.Request) error {

@@ -40,7 +40,7 @@ func Diagnose(input Input) doctor.Diagnosis {
 	case status.Error != "":
 		d.AddFinding(doctor.Critical, "AGENT_NOT_READY", input.Address, status.Error,
 			"Check the agent's endpoints, CA file and credential. Then run `grantd doctor` for the cluster.")
-	case !slices.Contains(status.Roles, "checker") && !slices.Contains(status.Roles, "admin"):
+	case !agent.CanCheckOthers(status.Roles):
 		d.AddFinding(doctor.Critical, "AGENT_ROLE_MISSING", input.Address, fmt.Sprintf("%q may check no other subject.", status.Subject),
 			fmt.Sprintf("Run `grantd role add %q checker`.", status.Subject))
 	default:

@@ -109,7 +109,7 @@ func serveAgent(ctx context.Context, apiServer *server.Server, sdk *client.Clien
 			return err
 		}
 		grpcListener, httpListener = takeover.grpcSocket.Listener, takeover.httpSocket.Listener
-		go takeover.maintainPaths(ctx, sdk.GetReadiness, logger)
+		go takeover.maintainPaths(ctx, sdk, logger)
 	}
 	defer grpcListener.Close()
 	defer httpListener.Close()
