@@ -37,7 +37,9 @@ func newSocketTakeover(ctx context.Context, options AgentOptions, mode fs.FileMo
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("--http-listen: %w", err), grpcSocket.Close())
 	}
-	return &socketTakeover{grpcSocket: grpcSocket, httpSocket: httpSocket, linkPath: options.TakeoverLink, httpAddress: options.HTTPListen}, nil
+	return &socketTakeover{
+		grpcSocket: grpcSocket, httpSocket: httpSocket, linkPath: options.TakeoverLink, httpAddress: options.HTTPListen,
+	}, nil
 }
 
 // maintainPaths runs until ctx ends. It takes the paths over once sdk is ready and checkRole passes, and whenever no agent serves them.
