@@ -8,6 +8,7 @@ import (
 	"errors"
 	"net"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -22,6 +23,7 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/client"
+	"polaris.example/grantd/internal/base/loopback"
 	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/pki"
@@ -81,7 +83,7 @@ func newFakeCluster(t testing.TB) *fakeCluster {
 
 // addReplica starts a replica and adds it to the configuration. Its site is the first letter of name.
 func (c *fakeCluster) addReplica(name string) *fakeReplica {
-	r := &fakeReplica{cluster: c, name: name, address: "127.0.0.1:0"}
+	r := &fakeReplica{cluster: c, name: name}
 	r.sessions.replica = r
 	r.startServer()
 	c.t.Cleanup(func() { r.stopServer() })
@@ -114,6 +116,7 @@ type fakeReplica struct {
 	cluster       *fakeCluster
 	name, address string
 	server        *grpc.Server
+	listener      net.Listener
 	// stopDirectStreams closes the connections that server has handed over.
 	stopDirectStreams context.CancelFunc
 
@@ -156,9 +159,15 @@ func (r *fakeReplica) openListener() net.Listener {
 		r.address = r.name + ".test:1"
 		return r.cluster.network.addListener(r.address)
 	}
+	if r.address == "" {
+		// An outgoing connection could take an ephemeral port while the replica is stopped.
+		port, reservation, err := loopback.ReservePorts(1)
+		testutil.RequireNoError(r.cluster.t, err)
+		r.cluster.t.Cleanup(func() { _ = reservation.Close() })
+		r.address = "127.0.0.1:" + strconv.Itoa(port)
+	}
 	listener, err := net.Listen("tcp", r.address)
 	testutil.RequireNoError(r.cluster.t, err)
-	r.address = listener.Addr().String()
 	return listener
 }
 
@@ -177,13 +186,14 @@ func (r *fakeReplica) startServer() {
 	pb.RegisterAuditServiceServer(server, r)
 	pb.RegisterBackupServiceServer(server, r)
 	pb.RegisterSessionServiceServer(server, &r.sessions)
-	r.server = server
+	r.server, r.listener = server, listener
 	go func() { _ = server.Serve(listener) }()
 }
 
 func (r *fakeReplica) stopServer() {
 	r.stopDirectStreams()
 	r.server.Stop()
+	_ = r.listener.Close() // Stop leaves it open if Serve has not started yet.
 }
 
 // fakeCredentials serves a direct stream in the handshake, which grpc.Server.Stop waits for.
