@@ -153,8 +153,15 @@ func (f *fixture) testConsoleGuards(t *testing.T) {
 	form.Set("operation_id", client.NewOperationIDAt(time.Now().Add(-10*time.Minute)))
 	form.Set("ttl", "2h")
 	requireText(t, user.sendRequest(consoleURL+"request", form, nil), `value="2h"`, "Duration: 2h is more")
+	// A new sign-in revokes the token that it replaces, which the sign-out no longer has.
+	renewal, err := f.provider.CompleteBrowserFlow(user.httpClient, consoleURL+"sign-in?reauthenticate", "bob")
+	harness.RequireNoError(t, err)
+	renewal.Body.Close()
+	requireText(t, renewal.Status, "200 OK")
 	requireText(t, user.sendRequest(consoleURL+"sign-out", url.Values{}, nil), "status 401")
-	f.requireRevokedAtEachNode(t, "/console/", nil, http.Header{"Cookie": response.Request.Header.Values("Cookie")})
+	for _, request := range []*http.Request{response.Request, renewal.Request} {
+		f.requireRevokedAtEachNode(t, "/console/", nil, http.Header{"Cookie": request.Header.Values("Cookie")})
+	}
 }
 
 func (f *fixture) testTokenExpiry(t *testing.T) {

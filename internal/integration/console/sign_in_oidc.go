@@ -47,7 +47,8 @@ func NewOIDCSignIn(settings *config.OIDC, verifier *oidc.Verifier) (SignIn, erro
 
 func (s *oidcSignIn) addRoutes(c *console) {
 	for path, handler := range map[string]func(http.ResponseWriter, *http.Request) error{
-		Path + "sign-in": s.startFlow, CallbackPath: s.finishFlow,
+		Path + "sign-in": s.startFlow,
+		CallbackPath:     func(writer http.ResponseWriter, request *http.Request) error { return s.finishFlow(c, writer, request) },
 	} {
 		c.routes.HandleFunc("GET "+path, func(writer http.ResponseWriter, request *http.Request) {
 			if err := handler(writer, request); err != nil {
@@ -115,7 +116,7 @@ func (s *oidcSignIn) startFlow(writer http.ResponseWriter, request *http.Request
 	return nil
 }
 
-func (s *oidcSignIn) finishFlow(writer http.ResponseWriter, request *http.Request) error {
+func (s *oidcSignIn) finishFlow(c *console, writer http.ResponseWriter, request *http.Request) error {
 	saved, _ := url.ParseQuery(flowCookie.getValue(request)) // A damaged cookie matches no callback.
 	flow := oidc.CodeFlow{State: saved.Get("state"), Nonce: saved.Get("nonce"), CodeVerifier: saved.Get("verifier")}
 	if !flow.MatchesCallback(request.URL.Query()) {
@@ -134,11 +135,16 @@ func (s *oidcSignIn) finishFlow(writer http.ResponseWriter, request *http.Reques
 	if err != nil {
 		return err
 	}
-	if _, failure := s.verifier.VerifyToken(request.Context(), idToken); failure != nil {
+	caller, failure := s.verifier.VerifyToken(request.Context(), idToken)
+	if failure != nil {
 		return failure
 	}
 	if err := sessionCookie.setValue(writer, request, idToken); err != nil {
 		return err
+	}
+	// A later sign-out has only the new token. A provider can also return the previous one again.
+	if previous, _, _ := s.identifyCaller(request); previous.GetTokenId() != caller.GetTokenId() {
+		_ = c.revokeSessionToken(request) // Neither an outage nor the suspension of the previous user may prevent a sign-in.
 	}
 	http.Redirect(writer, request, sanitizeNext(saved.Get("next")), http.StatusSeeOther)
 	return nil

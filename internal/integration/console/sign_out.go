@@ -7,6 +7,8 @@ import (
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/base/operationid"
 	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/state/access"
+	"polaris.example/grantd/internal/wire"
 )
 
 // revokeSessionToken makes the cluster refuse every copy of the session's cookie.
@@ -21,7 +23,7 @@ func (c *console) revokeSessionToken(request *http.Request) error {
 		}
 		failure = apierror.From(err)
 	}
-	if failure == nil || failure.Reason == apierror.Unauthenticated && failure.Metadata[apierror.MetadataSuspendedSubject] == "" {
+	if failure == nil || isRefusalPermanent(caller, failure) {
 		return nil
 	}
 	reason := apierror.Unauthenticated
@@ -30,4 +32,11 @@ func (c *console) revokeSessionToken(request *http.Request) error {
 	}
 	return apierror.New(reason,
 		"This browser is signed out, but a copy of its session would work until it expires: %s", failure.Message)
+}
+
+// isRefusalPermanent reports whether failure shows that the session's token can never work. caller has no token ID if that token is
+// missing or invalid. The cluster's other refusals can end, as with a reinstatement or the confirmation of a returning user.
+func isRefusalPermanent(caller *wire.Caller, failure *apierror.Error) bool {
+	return failure.Reason == apierror.Unauthenticated && (caller.GetTokenId() == "" ||
+		failure.Metadata[apierror.MetadataRevokedTokenID] != "" || failure.Message == access.NewExpiryError(caller).Message)
 }

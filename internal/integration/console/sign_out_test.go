@@ -4,12 +4,14 @@ import (
 	"context"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 
 	"google.golang.org/grpc"
 
 	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/state/access"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -20,24 +22,40 @@ func (tokenSignIn) identifyCaller(*http.Request) (*wire.Caller, string, *apierro
 	return &wire.Caller{Subject: "alice", TokenId: "1"}, "", nil
 }
 
-// refusingConnection fails every unary call with reason.
-type refusingConnection struct {
-	grpc.ClientConnInterface
-	reason string
-}
-
-func (c refusingConnection) Invoke(context.Context, string, any, any, ...grpc.CallOption) error {
-	return apierror.New(c.reason, "the call is refused")
-}
-
 func TestSignOutThatAnotherNodeCanCompleteHasStatus503(t *testing.T) {
 	for reason, expectedStatus := range map[string]int{
 		apierror.NoQuorum: http.StatusServiceUnavailable, apierror.OutcomeUnknown: http.StatusServiceUnavailable,
 		apierror.LimitExceeded: http.StatusUnauthorized,
 	} {
-		handler := New(func(*wire.Caller) grpc.ClientConnInterface { return refusingConnection{reason: reason} }, tokenSignIn{})
+		failure := apierror.New(reason, "the call is refused")
+		handler := New(func(*wire.Caller) grpc.ClientConnInterface { return failingConnection{failure: failure} }, tokenSignIn{})
 		response := httptest.NewRecorder()
 		handler.ServeHTTP(response, httptest.NewRequestWithContext(t.Context(), http.MethodPost, Path+"sign-out", nil))
 		testutil.RequireEqual(t, "the status after "+reason, response.Code, expectedStatus)
+	}
+}
+
+// failingConnection fails every unary call with failure.
+type failingConnection struct {
+	grpc.ClientConnInterface
+	failure *apierror.Error
+}
+
+func (c failingConnection) Invoke(context.Context, string, any, any, ...grpc.CallOption) error {
+	return c.failure
+}
+
+func TestSignOutWarnsUnlessTheRefusalOfItsTokenIsPermanent(t *testing.T) {
+	caller, _, _ := tokenSignIn{}.identifyCaller(nil)
+	revoked := apierror.New(apierror.Unauthenticated, "the token is revoked")
+	revoked.Metadata = map[string]string{apierror.MetadataRevokedTokenID: caller.GetTokenId()}
+	for failure, expectsWarning := range map[*apierror.Error]bool{
+		revoked: false, access.NewExpiryError(caller): false, apierror.New(apierror.Unauthenticated, "the user is not confirmed"): true,
+	} {
+		handler := New(func(*wire.Caller) grpc.ClientConnInterface { return failingConnection{failure: failure} }, tokenSignIn{})
+		response := httptest.NewRecorder()
+		handler.ServeHTTP(response, httptest.NewRequestWithContext(t.Context(), http.MethodPost, Path+"sign-out", nil))
+		hasWarning := strings.Contains(response.Body.String(), "a copy of its session")
+		testutil.RequireEqual(t, "whether the page warns after "+failure.Message, hasWarning, expectsWarning)
 	}
 }

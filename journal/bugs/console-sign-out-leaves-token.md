@@ -1,0 +1,10 @@
+# The console's sign-out reported success and left a token valid
+
+Found by a model that tested the clients of version 0.6.0.
+
+- **Symptom.** After a reauthentication and a sign-out, a copy of the earlier cookie still worked. So did that of a returning user who signed out before an admin's confirmation.
+- **Cause.** A new sign-in overwrote the cookie without revoking its token. The sign-out took every `UNAUTHENTICATED` other than a suspension for permanent.
+- **Fix.** A sign-in revokes the token that it replaces. The sign-out warns unless the token is invalid, revoked or expired.
+- **Limit.** If the cluster cannot revoke the replaced token, the sign-in still succeeds, and that token works until it expires.
+- **Cost.** A reauthentication takes one write, and counts toward the subject's 64 revoked tokens.
+- **Test.** `TestSignInWithoutABrowser` ("console"), and `TestSignOutWarnsUnlessTheRefusalOfItsTokenIsPermanent`
