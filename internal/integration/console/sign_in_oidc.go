@@ -139,12 +139,11 @@ func (s *oidcSignIn) finishFlow(c *console, writer http.ResponseWriter, request 
 	if failure != nil {
 		return failure
 	}
-	if err := sessionCookie.setValue(writer, request, idToken); err != nil {
+	if err := c.revokeReplacedToken(request, caller.GetTokenId()); err != nil {
 		return err
 	}
-	// A later sign-out has only the new token. A provider can also return the previous one again.
-	if previous, _, _ := s.identifyCaller(request); previous.GetTokenId() != caller.GetTokenId() {
-		_ = c.revokeSessionToken(request) // Neither an outage nor the suspension of the previous user may prevent a sign-in.
+	if err := sessionCookie.setValue(writer, request, idToken); err != nil {
+		return err
 	}
 	http.Redirect(writer, request, sanitizeNext(saved.Get("next")), http.StatusSeeOther)
 	return nil

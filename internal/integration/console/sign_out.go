@@ -34,6 +34,18 @@ func (c *console) revokeSessionToken(request *http.Request) error {
 		"This browser is signed out, but a copy of its session would work until it expires: %s", failure.Message)
 }
 
+// revokeReplacedToken revokes the session's token before a sign-in replaces it, because a later sign-out has only the new one.
+// It ignores a failure that no retry would change: the suspension of the previous user must not prevent a sign-in.
+func (c *console) revokeReplacedToken(request *http.Request, newTokenID string) error {
+	if previous, _, _ := c.signIn.identifyCaller(request); previous.GetTokenId() == newTokenID {
+		return nil
+	}
+	if failure := apierror.From(c.revokeSessionToken(request)); failure != nil && failure.IsRetryable() {
+		return apierror.New(failure.Reason, "The cluster cannot end this browser's previous session now (%s). Sign in again.", failure.Reason)
+	}
+	return nil
+}
+
 // isRefusalPermanent reports whether failure shows that the session's token can never work. caller has no token ID if that token is
 // missing or invalid. The cluster's other refusals can end, as with a reinstatement or the confirmation of a returning user.
 func isRefusalPermanent(caller *wire.Caller, failure *apierror.Error) bool {

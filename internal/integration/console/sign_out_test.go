@@ -59,3 +59,15 @@ func TestSignOutWarnsUnlessTheRefusalOfItsTokenIsPermanent(t *testing.T) {
 		testutil.RequireEqual(t, "whether the page warns after "+failure.Message, hasWarning, expectsWarning)
 	}
 }
+
+func TestSignInFailsOnlyIfARetryCouldRevokeTheReplacedToken(t *testing.T) {
+	for _, test := range []struct {
+		newTokenID, reason string
+		expectsError       bool
+	}{{"2", apierror.NoQuorum, true}, {"2", apierror.Unauthenticated, false}, {"1", apierror.NoQuorum, false}} {
+		connection := failingConnection{failure: apierror.New(test.reason, "the call is refused")}
+		c := &console{connect: func(*wire.Caller) grpc.ClientConnInterface { return connection }, signIn: tokenSignIn{}}
+		err := c.revokeReplacedToken(httptest.NewRequestWithContext(t.Context(), http.MethodGet, CallbackPath, nil), test.newTokenID)
+		testutil.RequireEqual(t, "whether token "+test.newTokenID+" is refused after "+test.reason, err != nil, test.expectsError)
+	}
+}
