@@ -45,7 +45,7 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [`apply` restored a grant to everyone that an admin had revoked](apply-restores-grant-to-everyone.md)
 - [A scheduled `apply` returned a removed role and a revoked entitlement](apply-returns-removed-role.md)
 - [A syntax error named a distant line, or none](apply-syntax-error-names-wrong-line.md)
-- [Partly open: `apply` took a removal by `replay-audit` for one by hand](apply-takes-replay-for-revocation-by-hand.md)
+- [`apply` confused the removals of `replay-audit` with those by hand](apply-takes-replay-for-revocation-by-hand.md)
 - [A scheduled `apply` undid a revoke by hand](apply-undoes-revoke-by-hand.md)
 - [The audit archive dropped records at its disk budget](archive-drops-records-at-budget.md)
 - [`audit export --archive` damaged an earlier export](archive-export-damages-earlier-export.md)
@@ -171,7 +171,7 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [While a voter is down, corrected steps back add up](corrected-steps-add-up.md)
 - [A corrected external ID left a leaver's certificate working](correction-leaves-leavers-certificate.md)
 - [A changed external ID separated a user from her own certificate](correction-separates-own-certificate.md)
-- [Open: a corrected `externalId` suspends the certificate of a user who has not started yet](correction-suspends-staged-hire.md)
+- [A corrected `externalId` left the certificate of a user who had not started yet suspended](correction-suspends-staged-hire.md)
 - [Process crashes in a cold start needed an operator](crash-in-cold-start.md)
 - [A credential that was not valid yet could revoke and suspend](credential-acts-before-start.md)
 - [No credential expired during a clock outage](credentials-outlive-clock-outage.md)
@@ -350,10 +350,12 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [Below format 4, the replay dropped the records of imports](import-revives-row-after-downgrade.md)
 - [After a restore, a repeated import revived rows that were removed by name](import-revives-row-removed-by-name.md)
 - [`import` skipped valid rows by the floor of a replica that did not serve](import-skips-rows-by-stale-floor.md)
+- [Open: an import that resumes after the upgrade fills a group whose name was reused before it](import-spans-upgrade-and-reused-group.md)
 - [The assignments of inactive users had no quota](inactive-assignments-have-no-quota.md)
-- [Open: an inactive user that takes a linked name leaves the linked certificate working](inactive-user-leaves-links-working.md)
+- [An inactive user that took a linked name left the linked certificate working](inactive-user-leaves-links-working.md)
 - [The independent check of the promises](independent-check.md)
 - [Sessions outlast their last grant after a longer one has ended indirectly (open)](indirectly-ended-grant-outlasts-expiry.md)
+- [A suspension that a new user inherited missed the links of its name](inherited-suspension-misses-links.md)
 - [After a signal, `apply` took its own removals for revokes by hand](interrupted-apply-withholds-members.md)
 - [An interrupted replay left an entry that refused the push](interrupted-replay-leaves-former-user.md)
 - [Terraform left grants that `destroy` did not revoke](interrupted-terraform-orphans-grants.md)
@@ -369,6 +371,7 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [The Java client resolved its host name only once](java-resolves-host-once.md)
 - [A WebSocket behind the Java filter outlived its access](java-websocket-outlives-revoke.md)
 - [Jitter made the cluster follow witnesses that gain time](jitter-feigns-short-freezes.md)
+- [A user that stayed joined after a correction kept a leaver's certificate working](joined-user-keeps-leavers-certificate.md)
 - [Three voters that froze together ended the cover of a step back](joint-freeze-ends-covered-step-back.md)
 - [A JSON watch with a chunked body, or one over 1 KiB, panicked](json-watch-panics-on-large-body.md)
 - [Access that an update kept outlasted the group that kept it](kept-access-outlasts-group.md)
@@ -403,6 +406,7 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [`WaitUntilReady` never returned after a delay of a minute](local-checker-never-ready.md)
 - [A silent identity provider failed a command whose token was valid](login-refresh-blocks-command.md)
 - [The replay of a change of a long condition needed an operator](long-condition-blocks-replay.md)
+- [After two faults, writes can stall for over 3 s](long-stalls-after-two-faults.md)
 - [The longest grace period ended every session at once](longest-grace-period-ends-session.md)
 - [`list-subjects` did not show who keeps a grant to everyone under a deny rule](lookup-hides-excepted-groups.md)
 - [Lookups ignored the reach in their context](lookup-ignores-reach.md)
@@ -453,7 +457,9 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [One JSON batch with nested contexts took 2.5 GiB](nested-json-contexts-exhaust-memory.md)
 - [One session request of 2 MiB took 600 MiB](nested-session-context-exhausts-memory.md)
 - [A nesting showed a tenant another tenant's group](nesting-reveals-other-tenant.md)
+- [The command of version 0.6.0 could not accept a data loss at earlier nodes](new-command-cannot-accept-data-loss.md)
 - [A follower that continued a prefix never filled a gap in its audit archive](new-follower-keeps-audit-gap.md)
+- [Open: the bucket keeps a gap in the log after the loss of the follower's directory](new-follower-leaves-gap-in-log.md)
 - [A new hire whose name differed only in letter case inherited the leaver's roles](new-hire-in-other-case-inherits-role.md)
 - [A new user with a leaver's name stayed a delegate](new-hire-stays-delegate.md)
 - [In a clock outage, a new leader could crash after changing a proposal that it had sent](new-leader-changes-queued-proposal.md)
@@ -481,11 +487,12 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [A coordinator of the third release founded an empty cluster without a confirmation](old-coordinator-founds-empty-cluster.md)
 - [Damage in a superseded generation blocked `confirm-disks --archive` and `apply-log`](old-damage-blocks-confirm-disks.md)
 - [One restored machine made the synced voters drop their list of nodes](old-disk-overrides-synced-files.md)
+- [After a freeze, old evidence can raise the limit of the decision interval's width](old-evidence-raises-width-limit.md)
 - [An upgrade made the running audit export unusable](old-exporter-corrupts-export.md)
 - [Open: a JSON client of version 0.4.0 ignores the exclusions of a lookup](old-json-client-ignores-exclusions.md)
 - [A program of version 0.4.0 got denied resources from lookups](old-lookup-lists-denied-resources.md)
 - [An old operation ID ran during a clock outage](old-operation-id-runs-without-clock.md)
-- [Open: at nodes of version 0.5.0, `apply` and Terraform give a leaver's rights to a new hire](old-replica-lists-no-reuses.md)
+- [Partly open: at nodes of version 0.5.0, `apply` and Terraform gave a leaver's rights to a new hire](old-replica-lists-no-reuses.md)
 - [On nodes of version 0.5.0, `apply` took its own revocations for revocations by hand](old-replica-lists-no-revocation-cause.md)
 - [Old records of the scopes blocked a recovery](old-scope-records-block-recovery.md)
 - [An entitlement without `required_approvals` granted at once](omitted-approvals-grant-at-once.md)
@@ -544,6 +551,7 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [Refusals beyond a quota could fill the disks](quota-refusals-unlimited.md)
 - [The race tests crashed now and then](race-detector-crashes-in-bubbles.md)
 - [A new hire with a leaver's entry had the leaver's groups](reactivated-entry-keeps-groups.md)
+- [A reactivation under an offboarded linked name kept the leaver's groups](reactivation-under-offboarded-name-keeps-groups.md)
 - [A list showed a revoked grant as unrevoked when the floor jumped](read-across-floor-jump-omits-revocation.md)
 - [One reboot beside a broken site link stopped most voters](reboot-beside-broken-link.md)
 - [Reboots let a young memory image undo a revoke](reboots-hide-young-image.md)
@@ -552,6 +560,7 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [Recent snapshots of three machines silently lost writes](recent-snapshots.md)
 - [A suspended user with a nickname escaped by a deletion and a creation](recreated-user-escapes-suspension.md)
 - [A recreated user hid the reuse of its name](recreated-user-hides-reuse.md)
+- [With subjects from `externalId`, a user that was created again lost its links](recreated-user-named-by-id-loses-links.md)
 - [Refused writes hid other records from the archive's budget](refusals-hide-archive-size.md)
 - [After a refused `apply`, the next run undid a revoke by hand](refused-apply-hides-a-revoke.md)
 - [A refused `apply` renewed the grants, but not their deny rule](refused-apply-renews-grant-beyond-deny-rule.md)
@@ -588,6 +597,7 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [A repeated deletion failed without end on some storage](repeated-deletion-fails-uploads.md)
 - [Extend, Back and Extend said "Access extended."](repeated-extension-reports-success.md)
 - [A repeated import reported imported rows as refused](repeated-import-refuses-imported-rows.md)
+- [Open: repeating the runbook's restore stops a voter on which it had succeeded](repeated-restore-block-stops-voter.md)
 - [A repeated revoke multiplied its cascade in the audit log](repeated-revoke-multiplies-cascade.md)
 - [A tenant's replaced actions exhausted the memory of every replica](replaced-actions-exhaust-memory.md)
 - [`node replace` declared the replacement of a VM `continuous`](replacement-declared-continuous.md)
@@ -599,8 +609,10 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [After a restore, a suspended and renamed user's token worked in another letter case](replay-admits-renamed-suspended-user.md)
 - [After the return to version 0.4.0, no version could replay the lost revokes](replay-after-downgrade-to-format-4.md)
 - [After a restore that undid an upgrade, no release could replay the export](replay-after-downgrade.md)
+- [`replay-audit` never completed if a deny rule had gained an action through a set that was then deleted](replay-fails-for-rule-on-deleted-set.md)
 - [After the replay of a shorter export, that of the complete one always failed](replay-fails-on-renamed-inactive-user.md)
 - [The replay failed after a reverted rename of a group](replay-fails-on-reverted-group-rename.md)
+- [Partly open: after a replay, `apply` omitted an item that a lost run had restored](replay-keeps-marker-of-restored-item.md)
 - [A second replay left a placeholder user that blocked its name](replay-leaves-former-entry.md)
 - [After two restores, the export in between could not be replayed](replay-misses-fork-among-evicted-records.md)
 - [The replay missed a SCIM deletion of cluster format 2](replay-misses-format-2-deletion.md)
@@ -871,6 +883,7 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [Unequal steps back of the witnesses grow](unequal-steps-back-grow.md)
 - [Eight observations under load without a proven cause](unexplained-load-observations.md)
 - [Unfinished gRPC checks on an event loop were charged to nobody](unfinished-loop-calls-uncharged.md)
+- [Terraform lifted a deny rule whose name passed to a resource with an unknown name](unknown-name-lifts-deny-rule.md)
 - [The holder of a certificate and a sign-in could approve their own request](unlinked-certificate-approves-own-request.md)
 - [A returning replica could start an unneeded cold start](unneeded-cold-start.md)
 - [Session streams whose client did not read exhausted a replica's memory](unread-session-streams-exhaust-memory.md)

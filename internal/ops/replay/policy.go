@@ -56,10 +56,7 @@ func (r *replay) repeatRuleActions(ctx context.Context) error {
 		for _, rule := range page.GetDenyRules() {
 			actions := model.CanonicalizeActions(slices.Concat(rule.Actions, r.lost.addedActionsByRule[name]))
 			if len(actions) > len(rule.Actions) {
-				err = r.sendBatch(ctx, []*pb.Write{{Operation: &pb.Write_PutDenyRule{PutDenyRule: &pb.PutDenyRuleRequest{
-					Name: name, Resource: rule.Resource, Actions: actions, ActionSets: rule.ActionSets, ExceptGroups: rule.ExceptGroups,
-					NotBefore: rule.NotBefore, ExpiresAt: rule.ExpiresAt, Reason: rule.Reason,
-				}}}})
+				err = r.putRuleActions(ctx, rule, actions)
 			}
 		}
 		if err != nil {
@@ -67,6 +64,24 @@ func (r *replay) repeatRuleActions(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// putRuleActions puts rule again with actions. A rule still lists its deleted action sets, which no put may name.
+func (r *replay) putRuleActions(ctx context.Context, rule *pb.DenyRule, actions []string) error {
+	request := &pb.PutDenyRuleRequest{
+		Name: rule.Name, Resource: rule.Resource, Actions: actions, ExceptGroups: rule.ExceptGroups,
+		NotBefore: rule.NotBefore, ExpiresAt: rule.ExpiresAt, Reason: rule.Reason,
+	}
+	for _, set := range rule.ActionSets {
+		page, err := r.cluster.ListActionSets(ctx, &pb.ListActionSetsRequest{Name: set})
+		if err != nil {
+			return err
+		}
+		if len(page.GetActionSets()) > 0 {
+			request.ActionSets = append(request.ActionSets, set)
+		}
+	}
+	return r.sendBatch(ctx, []*pb.Write{{Operation: &pb.Write_PutDenyRule{PutDenyRule: request}}})
 }
 
 // trackCondition keeps in h.revocations the last lost write of each condition, because any of them can have narrowed it.

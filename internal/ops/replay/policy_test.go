@@ -38,6 +38,22 @@ func TestReplayKeepsTheActionsThatARuleHadThroughASet(t *testing.T) {
 	}
 }
 
+func (c stateCluster) ListActionSets(_ context.Context, request *pb.ListActionSetsRequest) (*pb.ListActionSetsResponse, error) {
+	return c.NewReader().ListActionSets(statetest.RecoveryCaller, request)
+}
+
+func TestReplayKeepsTheActionsThatARuleHadThroughADeletedSet(t *testing.T) {
+	lost, own := newForkedHistories(t, migration.LatestFormat, func(f *statetest.Fixture) {
+		runAdminWrites(f, `put_action_set {name: "changes" actions: "write"}`, `put_action_set {name: "removals" actions: "drop"}`,
+			`put_deny_rule {name: "freeze" resource: "**" action_sets: ["changes", "removals"] ttl {seconds: 900000}}`)
+	})
+	runAdminWrites(lost, `put_action_set {name: "changes" actions: ["deploy", "write"]}`, `delete_action_set {name: "changes"}`)
+	acceptDataLoss(own)
+	testutil.RequireNoError(t, replayHistory(lost, own))
+	rule := own.Machine.GetSummary().FindDenyRule("freeze")
+	testutil.RequireEqual(t, "the rule's actions and sets", fmt.Sprint(rule.GetActions(), rule.GetActionSets()), "[deploy drop write] [removals]")
+}
+
 func TestReplayFailsUntilItHasPutARuleThatNamesALostGroup(t *testing.T) {
 	const createGroup = `create_group {group: "on-call"}`
 	lost, own := newForkedHistories(t, migration.LatestFormat, grantToAlice)
