@@ -273,6 +273,7 @@ func TestStandbyWithTheLongestLogLearnsOfItsExpansion(t *testing.T) {
 	leader, target := s.getLeader(), s.requireGrant(s.machines[0], time.Hour)
 	reducedIndex, expansionIndex := leader.getStatus().Membership.Index, uint64(math.MaxUint64)
 	s.network.intercept = func(path link, envelope *wire.Envelope) bool {
+		removeAppliedHash(path, envelope)
 		message := &raftpb.Message{}
 		testutil.RequireNoError(t, proto.Unmarshal(envelope.GetRaft(), message))
 		for _, entry := range message.Entries {
@@ -295,7 +296,7 @@ func TestStandbyWithTheLongestLogLearnsOfItsExpansion(t *testing.T) {
 	s.runFor(150 * time.Millisecond)
 	leader.killProcess()
 	s.runFor(drainDuration)
-	s.network.intercept = nil
+	s.network.intercept = removeAppliedHash
 	s.runFor(failoverTimeout)
 	s.verifyService(s.getOthers(leader, s.getMachine("c2")))
 }
