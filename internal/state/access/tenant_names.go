@@ -69,7 +69,7 @@ func (n *TenantNames) CheckNewPrefix(field, prefix string, patterns []string) *a
 	}
 	for shorter := range walkPrefixes(prefix[:len(prefix)-1]) {
 		var outer Permission
-		for pattern := range n.scopeCountsByPrefix.getValue(shorter) {
+		for _, pattern := range n.listScopes(shorter) {
 			outer.Patterns = append(outer.Patterns, model.NewPattern(pattern))
 		}
 		position := slices.IndexFunc(patterns, func(pattern string) bool {
@@ -90,13 +90,17 @@ func (n *TenantNames) listForeignPrefixes(holder *Permission) (foreign []string)
 	isUncovered := func(pattern string) bool { return !holder.Covers(model.NewPattern(pattern)) }
 	for _, prefix := range holder.NamePrefixes {
 		for _, longer := range n.longerPrefixes.getValue(prefix) {
-			patterns := slices.AppendSeq(slices.Clone(n.formerScopesByPrefix.getValue(longer)), maps.Keys(n.scopeCountsByPrefix.getValue(longer)))
-			if !slices.Contains(holder.NamePrefixes, longer) && slices.ContainsFunc(patterns, isUncovered) {
+			if !slices.Contains(holder.NamePrefixes, longer) && slices.ContainsFunc(n.listScopes(longer), isUncovered) {
 				foreign = append(foreign, longer)
 			}
 		}
 	}
 	return foreign
+}
+
+// listScopes returns the present and the former scopes of prefix, in no order.
+func (n *TenantNames) listScopes(prefix string) []string {
+	return slices.AppendSeq(slices.Clone(n.formerScopesByPrefix.getValue(prefix)), maps.Keys(n.scopeCountsByPrefix.getValue(prefix)))
 }
 
 // AddFormerScope records that a binding has lost the scope pattern with the name prefix prefix.

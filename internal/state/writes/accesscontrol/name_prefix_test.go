@@ -101,3 +101,12 @@ func TestFormerPrefixReturnsOnlyWithItsScopesOrToItsOuterTenant(t *testing.T) {
 	f.RunWrite("admin", tenantRoleFormat, "outer", "acme/eu/**", "acme-eu-")
 	f.RunWrite("outer", `create_group {group: "acme-eu-staff"}`)
 }
+
+func TestNewPrefixTakesNoNamesOfATenantWithoutItsRole(t *testing.T) {
+	f := statetest.NewFixture(t)
+	f.RunWrite("admin", tenantRoleFormat, "outer", "acme/**", "acme-")
+	f.RunWrite("outer", `create_group {group: "acme-eu-ops"}`)
+	f.RunWrite("admin", `remove_role {subject: "outer" role: "issuer"}`)
+	f.ExpectRefusal("admin", apierror.FailedPrecondition, tenantRoleFormat, "inner", "acme-eu/**", "acme-eu-")
+	f.RunWrite("admin", tenantRoleFormat, "inner", "acme/eu/**", "acme-eu-")
+}
