@@ -267,6 +267,11 @@ func TestExpansionSurvivesTheLossOfItsLeader(t *testing.T) {
 
 // The three remaining members need the vote of c1, which has a longer log and does not know that it may campaign.
 func TestStandbyWithTheLongestLogLearnsOfItsExpansion(t *testing.T) {
+	runWithAndWithoutAppliedHashes(t, verifyStandbyLearnsOfItsExpansion)
+}
+
+// finalIntercept applies after the faults. The set-up always withholds the applied hashes.
+func verifyStandbyLearnsOfItsExpansion(t *testing.T, finalIntercept func(link, *wire.Envelope) bool) {
 	s := newScenario(t, newSixVoterOptions(1))
 	s.reduceWithout("c1", "c2")
 	s.runFor(time.Second)
@@ -296,7 +301,7 @@ func TestStandbyWithTheLongestLogLearnsOfItsExpansion(t *testing.T) {
 	s.runFor(150 * time.Millisecond)
 	leader.killProcess()
 	s.runFor(drainDuration)
-	s.network.intercept = removeAppliedHash
+	s.network.intercept = finalIntercept
 	s.runFor(failoverTimeout)
 	s.verifyService(s.getOthers(leader, s.getMachine("c2")))
 }

@@ -294,11 +294,19 @@ func TestLeaderThatReceivesNothingInterruptsNoSyncLease(t *testing.T) {
 
 // Such a follower ignores every append that starts below its commit index.
 func TestTripleServesIfAFollowerHasCommittedMoreThanItsNewLeader(t *testing.T) {
+	runWithAndWithoutAppliedHashes(t, verifyTripleWithALaggingLeader)
+}
+
+// finalIntercept applies after the election. The set-up always withholds the applied hashes.
+func verifyTripleWithALaggingLeader(t *testing.T, finalIntercept func(link, *wire.Envelope) bool) {
 	s := newScenario(t, Options{Seed: 1, MayFreeze: true, RetainLog: true})
 	leader, a1 := s.getLeader(), s.getMachine("a1")
 	successor := s.getOthers(s.getMachines("a1", "a2", "c1", leader.name)...)[0]
+	hashIntercept := removeAppliedHash
 	s.network.intercept = func(path link, envelope *wire.Envelope) bool {
-		removeAppliedHash(path, envelope)
+		if hashIntercept != nil {
+			hashIntercept(path, envelope)
+		}
 		isAcknowledgement := path.to == leader.name && (path.from == "a1" || path.from == "c1") && envelope.GetRaft() != nil
 		return isAcknowledgement || path.to == successor.name && envelope.GetConditionalCommit() != nil
 	}
@@ -312,6 +320,7 @@ func TestTripleServesIfAFollowerHasCommittedMoreThanItsNewLeader(t *testing.T) {
 	if !s.runUntil(time.Second, successor.isLeader) {
 		t.Fatalf("%s does not lead", successor.name)
 	}
+	hashIntercept = finalIntercept
 	s.killReplicas("a2")
 	s.runFor(failoverTimeout)
 	s.verifyService(s.getMachines("a1", "c1", successor.name))

@@ -82,6 +82,11 @@ func removeAppliedHash(_ link, envelope *wire.Envelope) bool {
 // survivors have longer logs. It cannot get their votes, and they lack a
 // majority of the outgoing half, until they learn the commit index from it.
 func TestElectionSucceedsWhenOnlyTheNewVoterHasLeftTheJointMembership(t *testing.T) {
+	runWithAndWithoutAppliedHashes(t, verifyElectionAfterAPartialLeave)
+}
+
+// finalIntercept applies after the faults. The set-up always withholds the applied hashes.
+func verifyElectionAfterAPartialLeave(t *testing.T, finalIntercept func(link, *wire.Envelope) bool) {
 	s := newScenario(t, Options{Seed: 1, RetainLog: true})
 	rejoined, staleNodes := s.getMachine("c1"), s.getMachines("a1", "a2")
 	target := s.requireGrant(rejoined, time.Hour)
@@ -111,7 +116,7 @@ func TestElectionSucceedsWhenOnlyTheNewVoterHasLeftTheJointMembership(t *testing
 	for _, m := range s.getMachines("b1", "b2") {
 		m.killProcess()
 	}
-	s.network.intercept = removeAppliedHash
+	s.network.intercept = finalIntercept
 	if slices.ContainsFunc(staleNodes, func(m *machine) bool { return !membership.IsJoint(m.getMembership()) }) {
 		t.Fatal("a survivor in site a has left the joint membership")
 	}
