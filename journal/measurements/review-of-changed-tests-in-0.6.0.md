@@ -57,3 +57,33 @@ A second reviewing model, which wrote none of them, read every change to an exis
 | `TestDelayedConfirmationDoesNotProlongTheLease` also runs without new connections. `TestLargeCallCompletesOnASlowLink` has default timeouts of 1 s. | Stricter: the limits are the same. |
 | The expected failure of a fast host clock became `TestKnownIssueUnequalBackwardStepsGrow`. | Stricter: it keeps its case, and adds distant sites. |
 | The mutant "a further jump back does not add to the step" has a new pattern. | As strict: the same fault and scenario |
+
+## The last changes
+
+A third model that wrote none of the changes read every change to an existing test, checker, mutant, model or CI step from 8a6f8e7c to 433780e4. It ran four mutants, which were caught. No model has reviewed its own restorations.
+
+| Change | Verdict |
+|---|---|
+| The tests of `apply` in `internal/cli` pass `--timeout 2m`, and a script of `test/operations` has 20 minutes instead of 10. | **Weaker** in speed only: a product passes whose calls take over 10 s. Both are limits against hangs, and [were raised for a busy machine](../decisions/test-scheduling.md). Stands. |
+| Three scenarios of elections withhold the applied hashes. | **Weaker**: their recovery no longer ran with the protocol as it ships. Restored: it now runs with and without the hashes. |
+| `commitApplied` in `spec/earlycommit.pml` | As strict, but no evidence for the new step: its guard implies its assertion. Only its mutant shows something, namely that the hash is needed. |
+| `TestRepeatedCampaignYieldsToALongerLog` drops appends earlier. | As strict: the same leader and term are required, and its mutant is caught. |
+| Two scenarios also run without applied hashes, and one with four seeds. The simulator detects a proposal that changes after it is sent. `spec/checkprocess.pml` has the replica's own report. | Stricter |
+| The history checker's retention after a revoke with an unknown outcome | Stricter |
+| The removed expected failures | As strict or stricter: each has an ordinary test with its case. |
+| The test of a session after a stall, and that of a console's sign-out | Stricter: one more age and a derived context, and one more token |
+| Parallel tests, the fake replica's port, the builds of the mutants, and the test without both PAM rules | As strict: the same assertions |
+| The steps of CI | As strict: the race tests cover the same 160 packages, and the comparison of two builds has the same script in a step of its own. |
+
+It also compared the independent history checker, which is not in this repository, with its form for version 0.5.0 and with the manual.
+
+| Rule that now accepts more | Verdict |
+|---|---|
+| The event of an atomic batch may omit ineffective removals. | **Looser than the manual was.** The omission is [deliberate](../bugs/atomic-batch-escapes-refusal-limit.md), but `docs/audit.md` promised the write as it was sent. That page now has the exception, and the rule permits it only for a batch that succeeded. |
+| Requested access may be shortened after an update. | Justified, but the rule also kept accepting the revocation of 0.5.0. Tightened. |
+| A write may be refused for a later write of its batch. | **Looser than the manual**, which names only later writes that succeeded or have an old ID. Tightened. `CheckBatchOrder` also counts a later write that failed, but neither of two histories had that case. |
+| A removal's counts without a clock, and its retry after an hour | Justified by sentences that the manual gained in 0.6.0. The counts must be exact at one possible time. |
+| The last approver of an extension may revoke. | Justified: an extension is a request of its own. |
+| Suspended subjects and `*`, linked subjects, preconditions, atomic batches without a clock, shortened delegations, a watch's event for a deny rule, and another tenant's grant to everyone | Justified. Each exception is compared with the checker's model. |
+
+In one of those histories, `Explain` twice showed an ended candidate as `VALIDITY_UNCERTAIN`, beside `ALLOWED` and `DENIED_BY_RULE`. The checker counts that as a violation, although both decisions were right.
