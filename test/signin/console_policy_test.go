@@ -22,6 +22,19 @@ func TestDenyRuleInTheConsole(t *testing.T) {
 	creation.submitForm("Nothing was changed")
 }
 
+func TestRepeatedDeletionFormKeepsALaterDenyRule(t *testing.T) {
+	s, name := startAdminSession(t)
+	putRule := func() { s.runAsAdmin(t, "deny-rule", "put", name, "deploy", name+"/**", "--ttl", "1h") }
+	putRule()
+	deletion := s.openForm("deny-rules/delete?name=" + name)
+	for range 2 {
+		deletion.submitForm("Deny rule deleted")
+	}
+	putRule()
+	deletion.submitForm("Nothing was changed")
+	requireText(t, s.runAsAdmin(t, "deny-rule", "list"), name)
+}
+
 func TestConditionInTheConsole(t *testing.T) {
 	s, name := startAdminSession(t)
 	s.runAsAdmin(t, "condition", "put", name, "--expression", "context.mfa")

@@ -59,12 +59,18 @@ var denyRuleCreationForm = formHandler{
 }
 
 var denyRuleDeletionForm = formHandler{
-	namesTarget: true, summary: "Deny rule deleted.",
 	describeForm: func(p *page) (*form, error) {
 		return p.forms.newConfirmation("Delete this deny rule?", "The grants that it overrides allow again at once.", "Delete", "name"), nil
 	},
 	runWrite: func(p *page, operationID string) (*pb.WriteResult, error) {
 		return p.policy.DeleteDenyRule(p.request.Context(),
 			&pb.DeleteDenyRuleRequest{OperationId: operationID, Name: p.GetField("name"), Reason: p.getReason()})
+	},
+	describeOutcome: func(p *page, result *pb.WriteResult) (notice, error) {
+		current, err := p.policy.ListDenyRules(p.request.Context(), &pb.ListDenyRulesRequest{Name: p.GetField("name")})
+		if len(current.GetDenyRules()) > 0 {
+			err = newUndoneError("a deny rule with this name has been put since.")
+		}
+		return describeResult("Deny rule deleted.", result), err
 	},
 }

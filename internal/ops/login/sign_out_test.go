@@ -3,6 +3,7 @@ package login
 import (
 	"context"
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -36,4 +37,21 @@ func TestSignInKeepsEveryEarlierTokenThatMayBeValid(t *testing.T) {
 		stored = next
 	}
 	testutil.RequireEqual(t, "the count of replaced sign-ins", len(stored.Replaced), signInCount-1)
+}
+
+// The lifetime has passed on this host, but the token's exp has not, as with a provider whose clock is ahead.
+func TestSignOutRevokesATokenUntilItsClaimedExpiry(t *testing.T) {
+	provider, store := signIn(t)
+	replaced := makeRefreshDue(t, store, -2*maxRefreshMargin)
+	provider.TokenLifetime.Store(int64(2 * time.Hour))
+	_, err := store.loadCurrentRecord(t.Context())
+	testutil.RequireNoError(t, err)
+	present := makeRefreshDue(t, store, -2*maxRefreshMargin)
+	var revokedTokens []string
+	warning, err := store.SignOut(t.Context(), func(_ context.Context, idToken string) error {
+		revokedTokens = append(revokedTokens, idToken)
+		return nil
+	})
+	testutil.RequireNoError(t, errors.Join(warning, err))
+	testutil.RequireEqual(t, "both ID tokens are revoked", slices.Equal(revokedTokens, []string{present.IDToken, replaced.IDToken}), true)
 }

@@ -11,6 +11,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/oauth2"
+
 	"polaris.example/grantd/internal/base/durable"
 	"polaris.example/grantd/internal/base/filelock"
 	"polaris.example/grantd/internal/config"
@@ -45,8 +47,10 @@ func (r *record) addReplaced(previous *record) {
 	})
 }
 
+// mayHaveValidIDToken also counts the token's claim "exp", by which the cluster decides. It is later if the provider's clock is ahead.
 func (r *record) mayHaveValidIDToken() bool {
-	return r.IDToken != "" && time.Since(r.ExpiresAt) < maxRefreshMargin
+	_, claims, _ := oidc.GetIDToken(new(oauth2.Token).WithExtra(map[string]any{"id_token": r.IDToken})) // setTokens has parsed it.
+	return r.IDToken != "" && min(time.Since(r.ExpiresAt), time.Since(claims.Expiry.Time())) < maxRefreshMargin
 }
 
 // Store is the login file of one cluster.
