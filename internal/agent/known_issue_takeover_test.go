@@ -2,7 +2,6 @@ package agent
 
 import (
 	"net"
-	"path/filepath"
 	"testing"
 
 	"polaris.example/grantd/internal/base/testutil"
@@ -10,7 +9,9 @@ import (
 
 // An agent of version 0.5.0 listens at the public path itself, and unlinks it at its exit.
 func TestKnownIssueEarlierAgentUnlinksThePathOfItsSuccessor(t *testing.T) {
-	path := filepath.Join(t.TempDir(), "a")
+	// The relative path stays within the length limit of a socket's name.
+	t.Chdir(t.TempDir())
+	const path = "./agent.sock"
 	earlier, err := Address(path).Listen(t.Context(), 0o600)
 	testutil.RequireNoError(t, err)
 	successor, err := Address(path).ListenShared(t.Context(), 0o600)

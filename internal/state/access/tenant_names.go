@@ -69,7 +69,11 @@ func (n *TenantNames) CheckNewPrefix(field, prefix string, patterns []string) *a
 	}
 	for shorter := range walkPrefixes(prefix[:len(prefix)-1]) {
 		var outer Permission
-		for _, pattern := range n.listScopes(shorter) {
+		outerScopes := slices.Collect(maps.Keys(n.scopeCountsByPrefix.getValue(shorter)))
+		if len(outerScopes) == 0 {
+			outerScopes = n.formerScopesByPrefix.getValue(shorter)
+		}
+		for _, pattern := range outerScopes {
 			outer.Patterns = append(outer.Patterns, model.NewPattern(pattern))
 		}
 		position := slices.IndexFunc(patterns, func(pattern string) bool {

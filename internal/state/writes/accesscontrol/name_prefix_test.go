@@ -110,3 +110,12 @@ func TestNewPrefixTakesNoNamesOfATenantWithoutItsRole(t *testing.T) {
 	f.ExpectRefusal("admin", apierror.FailedPrecondition, tenantRoleFormat, "inner", "acme-eu/**", "acme-eu-")
 	f.RunWrite("admin", tenantRoleFormat, "inner", "acme/eu/**", "acme-eu-")
 }
+
+func TestLostScopeOfAPresentTenantAdmitsNoNestedPrefix(t *testing.T) {
+	f := statetest.NewFixture(t)
+	for _, scope := range []string{"acme/**", "acme-eu/**"} {
+		f.RunWrite("admin", tenantRoleFormat, "outer", scope, "acme-")
+	}
+	f.RunWrite("admin", `remove_role {subject: "outer" role: "issuer" scopes: "acme-eu/**"}`)
+	f.ExpectRefusal("admin", apierror.FailedPrecondition, tenantRoleFormat, "inner", "acme-eu/**", "acme-eu-")
+}
