@@ -26,6 +26,7 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [An agent could repeat its snapshot for as long as writes were fast](agent-snapshot-outlasts-feed.md)
 - [On an agent's stream, a quorum check delayed the others](agent-stream-quorum-delay.md)
 - [Each update of the agents' DaemonSet failed their callers](agent-update-on-kubernetes-fails-callers.md)
+- [An agent without a role took the sockets from a healthy one](agent-without-role-takes-over.md)
 - [`--all-grants` omitted grants after their set gained an action](all-grants-omits-grants-after-new-action.md)
 - [`list-subjects --all-grants` omitted or repeated a subject after a renewal](all-grants-repeats-subject-after-renewal.md)
 - [An ambiguous reuse removed the role of another spelling](ambiguous-reuse-ignores-spellings.md)
@@ -135,6 +136,7 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [The console called a hidden action set deleted](console-calls-hidden-action-set-deleted.md)
 - [A conditional grant to everyone hid the cause of a refusal](console-explanation-blames-everyone-grant.md)
 - [The console's explanation dropped the context](console-explanation-drops-context.md)
+- [The console's form that deletes a deny rule could delete a later rule of that name](console-form-deletes-later-deny-rule.md)
 - [Forms accepted mistakes, or did other things than they said](console-forms-accept-mistakes.md)
 - [The console's forms omitted deny rules and conditions](console-forms-omit-policies.md)
 - [Grants claimed a complete answer to a scoped issuer](console-grants-incomplete-for-issuer.md)
@@ -158,6 +160,7 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [Pages showed durations and access that did not count](console-shows-void-access.md)
 - [Signing in again discarded a typed request](console-sign-in-discards-request.md)
 - [A sign-out at a cut-off node left its token valid](console-sign-out-does-not-fail-over.md)
+- [The console's sign-out reported success and left a token valid](console-sign-out-leaves-token.md)
 - [The forms of a suspension omitted linked subjects](console-suspension-omits-linked-subjects.md)
 - [The cluster page understated the tolerance in a partition](console-tolerance-without-statuses.md)
 - [The SDK dropped a check's context at an agent of version 0.4.0](context-dropped-at-earlier-agent.md)
@@ -199,6 +202,7 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [In Kubernetes, a deletion read a denied Secret and deleted protected custom resources](deletion-evades-kubernetes-deny-rule.md)
 - [A deny rule accepted a comma or white space in a name, and denied nothing](deny-rule-accepts-mistyped-names.md)
 - [A put of a deny rule parsed every other rule](deny-rule-put-parses-every-rule.md)
+- [Partly open: after a stall, a context that was derived from a session reported the expiry late](derived-context-ends-late.md)
 - [`backup verify --nodes-from` refused the backup of a dev cluster's check replica](dev-template-lacks-check-replicas.md)
 - [`dev up` could give a saved port to another endpoint](dev-up-takes-saved-port.md)
 - [`GODEBUG=asyncpreemptoff=1` stalled a replica](disabled-preemption-stalls-collection.md)
@@ -225,6 +229,7 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [A small step was followed once it had lasted 2,000 times its size](drift-bound-ends-covered-step.md)
 - [During a covered step, a witness that drifted with its counter put the floor ahead of true time](drifting-witness-moves-covered-baseline.md)
 - [A finished acceptance admitted a later step](earlier-accepted-time.md)
+- [The takeover from an agent of version 0.5.0 fails callers for up to 100 ms](earlier-agent-unlinks-successors-socket.md)
 - [The replay of an earlier export replaced a deny rule by its older version](earlier-export-undoes-deny-rule.md)
 - [A voter of the third release spreads a step to upgraded voters (open)](earlier-release-spreads-step.md)
 - [A pending request from before the upgrade survived a deactivation](earlier-request-survives-deactivation.md)
@@ -270,6 +275,7 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [Failed mark writes cost a node its Raft ID](failed-mark-write.md)
 - [With failed witnesses, the reported fault tolerance was wrong](failed-witnesses-distort-tolerance.md)
 - [A failover delayed the end of revoked sessions beyond a second](failover-delays-session-end.md)
+- [A test of the SDK failed when its fake replica restarted](fake-replica-cannot-listen-again.md)
 - [`continuous` on a machine that freezes (partly fixed)](false-continuous-declaration.md)
 - [My access counted down a grant whose expression is always false](false-expression-has-a-countdown.md)
 - [Two falsetickers let an interval exceed `max_clock_uncertainty`](falsetickers-raise-width-limit.md)
@@ -326,6 +332,7 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [The leader kept handing over to a site that could not replicate](handovers-to-a-site-that-cannot-replicate.md)
 - [The Go middleware delivered a header that was written after a revoke](header-outlives-revoke.md)
 - [Healthy, connected voters wait for another voter or an operator](healthy-voters-wait.md)
+- [The revocation of the caller's own token returned `OUTCOME_UNKNOWN`](hedge-hides-revoke-of-own-token.md)
 - [With the Helm chart, `apply-log` kept the voters with lost volumes from starting](helm-apply-log-blocks-lost-volumes.md)
 - [A hijacked connection outlived its revoke](hijacked-connection-outlives-revoke.md)
 - [Faults of two host clocks ended a covered step](host-clock-faults-end-covered-step.md)
@@ -404,7 +411,9 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [Lists disagreed on an expired grant](lists-disagree-on-expiry.md)
 - [Sessions did not leave a silent replica behind a load balancer](load-balancer-prevents-session-failover.md)
 - [`WaitUntilReady` never returned after a delay of a minute](local-checker-never-ready.md)
+- [`login` took its identity provider from a replaced machine](login-accepts-retired-server-key.md)
 - [A silent identity provider failed a command whose token was valid](login-refresh-blocks-command.md)
+- [`logout` skipped a valid token if the provider's clock was ahead](logout-skips-token-of-fast-provider.md)
 - [The replay of a change of a long condition needed an operator](long-condition-blocks-replay.md)
 - [After two faults, writes can stall for over 3 s](long-stalls-after-two-faults.md)
 - [The longest grace period ended every session at once](longest-grace-period-ends-session.md)
@@ -484,6 +493,7 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [A failed offline backup changed its source](offline-backup-changes-source.md)
 - [An offline backup refused over 128 MiB of unapplied log](offline-backup-long-log.md)
 - [A restore of an offline backup passed `--until`](offline-backup-passes-until.md)
+- [Open: an agent of version 0.5.0 allows a Kubernetes list that a deny rule refuses](old-agent-allows-denied-list.md)
 - [A coordinator of the third release founded an empty cluster without a confirmation](old-coordinator-founds-empty-cluster.md)
 - [Damage in a superseded generation blocked `confirm-disks --archive` and `apply-log`](old-damage-blocks-confirm-disks.md)
 - [One restored machine made the synced voters drop their list of nodes](old-disk-overrides-synced-files.md)
@@ -518,7 +528,7 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [A padded stream message held an event loop](padded-stream-message-holds-loop.md)
 - [A past lookup listed a grant to everyone for a suspended subject](past-lookup-ignores-suspension.md)
 - [Past lookups were refused after a replacement or a restore](past-lookup-refused-after-replacement.md)
-- [Open: under Granian, a download outlives the revoke](pathsend-outlives-revoke.md)
+- [Partly open: under Granian, a download outlived the revoke](pathsend-outlives-revoke.md)
 - [Overlapping handshakes kept starved replicas apart after a partition](peer-handshakes-overlap.md)
 - [A pending promotion made `node replace` refuse](pending-promotion-refuses-replacement.md)
 - [A pending request regained a removed action](pending-request-regains-action.md)
@@ -864,7 +874,7 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [Audit trails omitted the end of access through a group](trail-omits-ends-through-groups.md)
 - [A replica without space for a second state fetched images without a pause](transfer-without-space.md)
 - [A gRPC stream that lost its access ended with OK](truncated-grpc-stream-looks-complete.md)
-- [Open: a response that the Python or Java middleware ends can look complete](truncated-response-looks-complete.md)
+- [Partly open: a response that the Python or Java middleware ends can look complete](truncated-response-looks-complete.md)
 - [The trust record forgot old retirements](trust-record-forgets-retirements.md)
 - [A client with two load balancer addresses stayed at a site that was cut off](two-balancer-addresses-stay-at-lost-site.md)
 - [Two reboots made all five voters follow a step](two-reboots-lose-baseline.md)
