@@ -7,6 +7,7 @@ import (
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/state/entity"
 	"polaris.example/grantd/internal/state/execution"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/wire"
 )
@@ -45,6 +46,13 @@ func (c *userChange) recordActivation(e *execution.Context) {
 		// What an admin has linked to the inactive user may have been the earlier holder's.
 		latest.HasEnded, latest.LaterSubjects = false, nil
 	}
+	c.extendsActivation = c.uncertainty != noUncertainty && latest == getLatestActivation(history)
+}
+
+// hasSeveralEarlierHolders reports whether the latest activation of c.user now separates it from the holder of a
+// linked subject and from another one, such as that of the entry. One confirmation cannot decide both.
+func (c *userChange) hasSeveralEarlierHolders() bool {
+	return (c.isEntryUncertain || c.extendsActivation) && getLatestActivation(c.history).GetJoinsEarlierHolder()
 }
 
 // recordOffboardedSubject keeps the subject that has the rights of an inactive user through renames, until its activation.
@@ -116,10 +124,14 @@ func findCertainHolder(e *execution.Context, subject string) *pb.Person {
 		person, _ = splitPerson(e, person, []string{subject})
 	}
 	for _, user := range people.ListUsers(person) {
-		if latest := getLatestActivation(e.GetEntryHistory(user)); latest != nil {
-			present, earlier := splitAtActivation(e, person, user, latest)
+		for _, activation := range slices.Backward(e.GetEntryHistory(user).UnconfirmedActivations) {
+			present, earlier := splitAtActivation(e, person, user, activation)
 			if person = earlier; hasSubject(e, present, subject) {
 				person = present
+				break
+			}
+			if !e.HasRule(migration.LinksOutlastUncertainty) {
+				break
 			}
 		}
 	}

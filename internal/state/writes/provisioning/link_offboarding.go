@@ -74,6 +74,29 @@ func listOrphanedLinks(e *execution.Context, person *pb.Person, users []*pb.Dire
 	return entity.SortDistinct(offboarded), entity.SortDistinct(staged)
 }
 
+// listDisconnectedLinks returns the linked subjects of person that links and external IDs connect only to inactive or deleted users,
+// although person has an active one. The result is empty if the links of person are unknown.
+func listDisconnectedLinks(e *execution.Context, person *pb.Person) []string {
+	users := e.GetPersonTable().ListUsers(person)
+	var activeSubjects []string
+	for _, user := range users {
+		if user.Active {
+			activeSubjects = append(activeSubjects, user.Target)
+		}
+	}
+	if !e.HasRule(migration.InactiveUsersSuspendLinks) || len(activeSubjects) == 0 || len(person.LinkedSubjects) == 0 {
+		return nil
+	}
+	links, areKnown := listKnownLinks(e, person)
+	if !areKnown {
+		return nil
+	}
+	links = append(links, listDirectoryLinks(e, person, users)...)
+	_, remainder := splitPerson(e, person, followLinks(e, person, activeSubjects, links))
+	part, _ := splitPerson(e, remainder, followLinks(e, person, remainder.DirectorySubjects, links))
+	return part.LinkedSubjects
+}
+
 // findUserOfName returns the one of users that has or had subject, or nil.
 func findUserOfName(e *execution.Context, users []*pb.DirectoryEntry, subject string) *pb.DirectoryEntry {
 	entryID := cmp.Or(getUser(e, subject).EntryId, e.GetSubjectHistory(subject).FormerEntryId)
@@ -83,14 +106,20 @@ func findUserOfName(e *execution.Context, users []*pb.DirectoryEntry, subject st
 	return nil
 }
 
-// listDirectoryLinks pairs the directory subjects of person that belong to the same one of users, or have the same external ID.
+// listDirectoryLinks pairs the directory subjects of person that belong to the same user, or have the same external ID.
+// users are those of person that SCIM has not deleted.
 func listDirectoryLinks(e *execution.Context, person *pb.Person, users []*pb.DirectoryEntry) (links []tables.Link) {
-	subjectsByExternalID := map[string]string{}
+	subjectsByExternalID, subjectsByFormerEntryID := map[string]string{}, map[string]string{}
 	for _, subject := range person.DirectorySubjects {
-		externalID := e.GetSubjectHistory(subject).FormerExternalId
+		released := e.GetSubjectHistory(subject)
+		externalID := released.FormerExternalId
 		if user := findUserOfName(e, users, subject); user != nil {
 			externalID = cmp.Or(user.ExternalId, e.GetEntryHistory(user).ClearedExternalId, getUser(e, user.Target).ExternalId)
 			links = append(links, tables.Link{subject, user.Target})
+		} else if other, exists := subjectsByFormerEntryID[released.FormerEntryId]; exists {
+			links = append(links, tables.Link{subject, other})
+		} else if released.FormerEntryId != "" {
+			subjectsByFormerEntryID[released.FormerEntryId] = subject
 		}
 		if other, exists := subjectsByExternalID[externalID]; exists && externalID != "" {
 			links = append(links, tables.Link{subject, other})
@@ -174,9 +203,11 @@ func reinstateStagedLinks(e *execution.Context, user *pb.DirectoryEntry) {
 	}
 }
 
-// listAdmissibleLinks returns the linked subjects of holder, which is that of user, without those of listOrphanedLinks.
+// listAdmissibleLinks returns the linked subjects of holder, which is that of user, without those of listOrphanedLinks
+// and listDisconnectedLinks.
 func listAdmissibleLinks(e *execution.Context, holder *pb.Person, user *pb.DirectoryEntry) []string {
 	person := e.GetPersonTable().FindPerson(user.Target)
-	orphaned := slices.Concat(listOrphanedLinks(e, person, e.GetPersonTable().ListUsers(person)))
+	offboarded, staged := listOrphanedLinks(e, person, e.GetPersonTable().ListUsers(person))
+	orphaned := slices.Concat(offboarded, staged, listDisconnectedLinks(e, person))
 	return slices.DeleteFunc(slices.Clone(holder.LinkedSubjects), func(subject string) bool { return slices.Contains(orphaned, subject) })
 }

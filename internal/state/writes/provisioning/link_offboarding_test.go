@@ -28,6 +28,12 @@ func runDirectorySteps(f *statetest.Fixture, steps string) {
 			user.Active = verb == "activate"
 		case "rename":
 			user.Name, user.Target = value, value
+		case "return":
+			user.Name, user.Target, user.Active = value, value, true
+		case "deprovision":
+			f.RunWrite("admin", `deprovision {kind: USER entry_id: %q keep_entry: true}`, user.EntryId)
+			user.Active, user.Revision = false, f.OpenTables().GetUserTable().GetEntry(pb.DirectoryEntry_ENTRY_ID, user.EntryId).Revision
+			continue
 		case "correct":
 			user.ExternalId = "10000" + value
 		default:

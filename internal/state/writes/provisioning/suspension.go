@@ -184,7 +184,8 @@ func isOffboarded(e *execution.Context, holder *pb.Person, subject string) bool 
 	if slices.Contains(holder.LinkedSubjects, subject) {
 		hasUser := len(people.FindPerson(subject).DirectorySubjects) > 0 ||
 			e.HasRule(migration.PeopleAreFoundByEveryKey) && len(holder.DirectorySubjects) > 0
-		return hasUser && !slices.ContainsFunc(people.ListUsers(holder), (*pb.DirectoryEntry).GetActive)
+		return hasUser && !slices.ContainsFunc(people.ListUsers(holder), (*pb.DirectoryEntry).GetActive) ||
+			slices.Contains(listDisconnectedLinks(e, people.FindPerson(subject)), subject)
 	}
 	user := getUser(e, subject)
 	return !user.Active && (user.Revision != 0 || e.GetSubjectHistory(subject).FormerEntryId != "")

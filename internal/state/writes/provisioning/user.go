@@ -2,6 +2,7 @@ package provisioning
 
 import (
 	"cmp"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -37,6 +38,10 @@ func keepUnattributedSuspension(e *execution.Context, user *pb.DirectoryEntry) {
 
 func deprovisionUser(e *execution.Context, user *pb.DirectoryEntry, keepsEntry bool) *apierror.Error {
 	variants, links := findCaseVariants(e, user), listDeactivatedLinks(e, user)
+	if keepsEntry && e.GetEntryHistory(user).NeverActive {
+		// A provider repeats active=false with each update of a user that has not started yet.
+		links = slices.DeleteFunc(links, func(name personName) bool { return e.GetSuspension(name.subject).AwaitsActivation })
+	}
 	subjects := append([]string{user.Target}, variants.subjects...)
 	if refusal := cmp.Or(e.Summary.CheckNotLastAdmin(append(links.listSubjects(), subjects...)...),
 		variants.checkNotRecoverySubject(e), links.checkNotRecoverySubject(e), links.checkPositions(e)); refusal != nil {

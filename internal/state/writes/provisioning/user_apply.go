@@ -30,6 +30,9 @@ func (p *userPlan) applyEffects(e *execution.Context) {
 	p.storeEntry(e, p.changesPerson || dormantAssignments != nil)
 	if p.person != nil {
 		p.storePerson(e, personID, wasHolderSuspended)
+		if p.hasSeveralEarlierHolders() {
+			people.MarkUndecided(p.person)
+		}
 		p.mergedNames.extendAdminSuspension(e)
 		p.separateCorrectedUser(e)
 	}

@@ -2,6 +2,7 @@ package provisioning
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
@@ -54,6 +55,8 @@ type userChange struct {
 	uncertainty uncertainty
 	// isSubjectUncertain means that the subject of user may have belonged to another person. isEntryUncertain means that of the entry.
 	isSubjectUncertain, isEntryUncertain bool
+	// extendsActivation means that uncertainty joins that of an unconfirmed activation from an earlier write.
+	extendsActivation bool
 	// offboardedSubject is that of the history before the change.
 	offboardedSubject string
 }
@@ -115,13 +118,26 @@ func (c *userChange) classifySubject(e *execution.Context) {
 		return
 	}
 	suspended := cmp.Or(e.Summary.Access.FindSuspendedSpelling(user.Target), user.Target)
-	switch isOffboarded := e.IsSuspendedByProvisioner(suspended, "") && e.GetSubjectHistory(suspended).FormerEntryId == ""; {
+	switch isOffboarded := hasOffboardingSuspension(e, suspended) && e.GetSubjectHistory(suspended).FormerEntryId == ""; {
 	case e.GetSuspension(suspended).AwaitsActivation: // No user has had the subject.
 	case isOffboarded || mayHaveFormerUser && (e.Summary.GetDataLossTime() != 0 || e.Summary.Access.IsQuarantined()):
 		c.uncertainty, c.isSubjectUncertain = cmp.Or(c.uncertainty, earlierOffboarding), true
 	case mayHaveFormerUser:
 		c.uncertainty, c.isSubjectUncertain = cmp.Or(c.uncertainty, earlierSuspension), true
 	}
+}
+
+// hasOffboardingSuspension reports whether SCIM has suspended subject. An admin's suspension replaces that record,
+// so it counts for a linked subject whose holder has no active user, and may have had one.
+func hasOffboardingSuspension(e *execution.Context, subject string) bool {
+	if !e.HasRule(migration.LinksOutlastUncertainty) || !e.IsSuspendedByAdmin(subject, "") {
+		return e.IsSuspendedByProvisioner(subject, "")
+	}
+	people, holder := e.GetPersonTable(), findCertainHolder(e, subject)
+	// A user that has passed to another person leaves only its link behind.
+	_, areLinksKnown := listKnownLinks(e, people.FindPerson(subject))
+	return slices.Contains(holder.LinkedSubjects, subject) && (isOffboarded(e, holder, subject) ||
+		!areLinksKnown && !slices.ContainsFunc(people.ListUsers(holder), (*pb.DirectoryEntry).GetActive))
 }
 
 // classifyActivation exempts the first activation of a person whose entry was created inactive, ahead of its start date.

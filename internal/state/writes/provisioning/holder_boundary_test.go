@@ -1,0 +1,106 @@
+package provisioning_test
+
+import (
+	"testing"
+
+	"polaris.example/grantd/internal/state/statetest"
+)
+
+// leaverSteps give a leaver the user "old", the linked sign-in "main" and the linked certificate "key".
+const leaverSteps = "link old key, link old main, create old 1, "
+
+// expectKeySuspensions runs prefix and each key of suspensionsBySteps on a new fixture, and tests the suspension of "key".
+func expectKeySuspensions(t *testing.T, prefix string, suspensionsBySteps map[string]bool) {
+	for steps, isSuspended := range suspensionsBySteps {
+		t.Run(steps, func(t *testing.T) {
+			f := statetest.NewFixture(t)
+			runDirectorySteps(f, prefix+steps)
+			expectSuspension(f, "key", isSuspended)
+		})
+	}
+}
+
+func TestUserOfAnOffboardedLinkNeedsAConfirmationAfterAnAdminSuspension(t *testing.T) {
+	for _, steps := range []string{
+		"suspend old, deactivate old", "deactivate old, suspend old", "suspend old, delete old", "suspend old, deactivate old, correct old 2",
+	} {
+		for identity, isSamePerson := range map[string]bool{"RETURNING": true, "NEW_HIRE": false} {
+			t.Run(steps+" "+identity, func(t *testing.T) {
+				f := statetest.NewFixture(t)
+				f.ExpectWrite("admin", f.NewAddRole("main", "auditor"), statetest.Succeeded)
+				runDirectorySteps(f, leaverSteps+steps+", create main 3")
+				expectSuspension(f, "main", true)
+				runDirectorySteps(f, "reinstate main")
+				expectRoleCount(f, "main", 0)
+				expectSuspension(f, "key", true)
+				expectSamePerson(f, "main", "key", true)
+				runDirectorySteps(f, "confirm main "+identity)
+				expectSuspension(f, "main", false)
+				expectSuspension(f, "key", !isSamePerson)
+				expectSamePerson(f, "main", "key", isSamePerson)
+			})
+		}
+	}
+}
+
+func TestUserOfASuspendedLinkWithoutAnOffboardingNeedsNoConfirmation(t *testing.T) {
+	expectKeySuspensions(t, "", map[string]bool{
+		leaverSteps + "suspend old, create main 3, reinstate main":   false,
+		"link main key, suspend main, create main 3, reinstate main": false,
+	})
+}
+
+func TestEveryUnconfirmedActivationSeparatesHolders(t *testing.T) {
+	const steps = "deactivate old, create main 3, create new 3, deactivate main, deactivate new, activate main, activate new, "
+	expectKeySuspensions(t, leaverSteps+steps, map[string]bool{
+		"confirm new RETURNING":                                                 true,
+		"confirm new RETURNING, confirm main RETURNING":                         true,
+		"confirm new RETURNING, suspend new, reinstate new":                     true,
+		"confirm new RETURNING, confirm main RETURNING, confirm main RETURNING": false,
+	})
+}
+
+func TestReturnUnderAnOffboardedLinkKeepsTheLeaversLinksSuspended(t *testing.T) {
+	for _, steps := range []string{"return new main", "rename new main, activate new", "activate new, rename new main"} {
+		t.Run(steps, func(t *testing.T) {
+			f := statetest.NewFixture(t)
+			runDirectorySteps(f, leaverSteps+"deactivate old, create new 3, deactivate new, "+steps+", confirm main RETURNING")
+			expectSuspension(f, "main", false)
+			expectSuspension(f, "key", true)
+			expectSamePerson(f, "main", "key", true)
+			runDirectorySteps(f, "suspend main, reinstate main")
+			expectSuspension(f, "key", true)
+			runDirectorySteps(f, "override key")
+			expectSuspension(f, "key", false)
+		})
+	}
+}
+
+func TestCommandForAJoinedUserKeepsALeaversLinkSuspended(t *testing.T) {
+	expectKeySuspensions(t, "link ann key, create ann 1, create bob 1, create cal 1, delete cal, correct bob 2, ", map[string]bool{
+		"suspend bob, reinstate bob":                                      false,
+		"deactivate ann, suspend bob, reinstate bob":                      true,
+		"delete ann, suspend bob, reinstate bob":                          true,
+		"delete ann, deactivate bob, activate bob, confirm bob RETURNING": true,
+		"deactivate ann, suspend bob, reinstate bob, override key":        false,
+		"link bob key, delete ann, suspend bob, reinstate bob":            false,
+	})
+}
+
+func TestLinkOfADeletedAccountIsReinstatedWithItsPerson(t *testing.T) {
+	expectKeySuspensions(t, "link ann key, create ann 1, ", map[string]bool{
+		"create new 1, delete ann, suspend new, reinstate new":                          false,
+		"rename ann anne, create new 1, delete ann, suspend new, reinstate new":         false,
+		"create new 1, delete ann, deactivate new, activate new, confirm new RETURNING": false,
+		"rename ann anne, correct ann 2, suspend anne, reinstate anne":                  false,
+	})
+}
+
+func TestRepeatedDeactivationOfAStagedUserKeepsItsLinksStaged(t *testing.T) {
+	expectKeySuspensions(t, "link ann key, stage ann 1, ", map[string]bool{
+		"deprovision ann":                             true,
+		"deprovision ann, activate ann":               false,
+		"suspend key, deprovision ann, activate ann":  true,
+		"activate ann, deprovision ann, activate ann": true,
+	})
+}
