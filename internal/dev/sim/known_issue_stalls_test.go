@@ -4,6 +4,7 @@ package sim
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -15,15 +16,21 @@ import (
 // measureLongestWrite writes through m without pause for duration, and returns the longest time until an acknowledgement.
 func (s scenario) measureLongestWrite(m *machine, duration time.Duration) (longest time.Duration) {
 	for end := s.now + duration; s.now < end; {
-
 		longest = max(longest, s.measureWrite(m))
 	}
 	return longest
 }
 
 // expectLongStall marks the known issue that a write through the healthy m takes longer than a check may wait for it.
-func (s scenario) expectLongStall(m *machine) {
+// Each of requiredEvents is a key of counts, and must occur during the writes.
+func (s scenario) expectLongStall(m *machine, requiredEvents ...string) {
+	previousCounts := maps.Clone(s.counts)
 	stall := s.measureLongestWrite(m, placementTimeout)
+	for _, event := range requiredEvents {
+		if s.counts[event] == previousCounts[event] {
+			s.t.Fatalf("the event %q did not occur during the writes", event)
+		}
+	}
 	testutil.ExpectFailure(s.t, "a write took", func() error {
 		if stall > maxCheckWait {
 			return fmt.Errorf("a write took %v at %s, expected at most %v", stall, m.name, maxCheckWait)
