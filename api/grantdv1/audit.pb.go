@@ -695,7 +695,7 @@ func (x *AuditCaller) GetCertificateSerial() string {
 // AuditEvent is one executed write. A retry adds none.
 type AuditEvent struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The write as the caller sent it, with its operation ID and reason.
+	// The write as it was sent, with its operation ID and reason. From format 6, an atomic batch omits its writes without an effect.
 	Write *Write `protobuf:"bytes,1,opt,name=write,proto3" json:"write,omitempty"`
 	// Why the write was refused; both are empty if it took effect.
 	ErrorReason  string `protobuf:"bytes,2,opt,name=error_reason,json=errorReason,proto3" json:"error_reason,omitempty"`

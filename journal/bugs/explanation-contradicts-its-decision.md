@@ -6,3 +6,5 @@
 - **Fix:** the explanation waits for the floor if such a candidate would outrank its decision.
 - **Test:** `TestFinalExplanationOfAnExpiryHasNoUncertainCandidate`.
 - **Cost:** that explanation waits while writes stall. The check does not.
+- **Still open:** beside `ALLOWED` or `DENIED_BY_RULE`, an expired candidate is uncertain while a delayed renewal is possible. Waiting there would stop the explanations of valid access while writes stall, and with them the sessions that poll.
+  `TestKnownIssueAllowingExplanationHasAnUncertainCandidateThatHasExpired` is expected to fail.

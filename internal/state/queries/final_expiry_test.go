@@ -1,6 +1,7 @@
 package queries_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -106,6 +107,24 @@ func TestFinalExplanationOfAnExpiryHasNoUncertainCandidate(t *testing.T) {
 	testutil.RequireEqual(t, "reason of the decision", response.Decision.Reason, pb.Reason_EXPIRED)
 	isUncertain := !reader.AwaitsFinalExpiry() && response.Candidates[0].Reason == pb.Reason_VALIDITY_UNCERTAIN
 	testutil.RequireEqual(t, "the final explanation has an uncertain candidate", isUncertain, false)
+}
+
+func TestKnownIssueAllowingExplanationHasAnUncertainCandidateThatHasExpired(t *testing.T) {
+	f := statetest.NewFixture(t)
+	for _, seconds := range []int{60, 3600} {
+		f.RunWrite("admin", `grant {subject: "alice" resource: "docs/a" actions: "read" ttl {seconds: %d}}`, seconds)
+	}
+	f.Now = f.Now.Add(2 * time.Minute)
+	reader, request := f.NewReader(), &pb.CheckRequest{Subject: "alice", Action: "read", Resource: "docs/a"}
+	response, err := reader.ExplainCheck(statetest.NewCaller("auditor"), request, f.GetInterval())
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, "reason of the decision", response.Decision.Reason, pb.Reason_ALLOWED)
+	testutil.ExpectFailure(t, "VALIDITY_UNCERTAIN", func() error {
+		if reason := response.Candidates[1].Reason; reason != pb.Reason_EXPIRED && !reader.AwaitsFinalExpiry() {
+			return fmt.Errorf("the expired candidate is %s, expected EXPIRED", reason)
+		}
+		return nil
+	})
 }
 
 func TestListWaitsForAFloorThatHasJumped(t *testing.T) {
