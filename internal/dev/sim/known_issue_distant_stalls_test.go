@@ -3,6 +3,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -52,4 +53,15 @@ func TestKnownIssueDistantPinBesideAFastHostClockStallsWrites(t *testing.T) {
 	c1.clockFaulty = true
 	c1.setHostRate(10)
 	s.expectLongStall(s.getMachine("b1"), pinEvent)
+}
+
+// The stale process of the leader's partner campaigns first, and raises the term without winning. That voids the ordered campaigns,
+// and those of Raft's random timer can split the four remaining votes between two sites, as they do twice in seed 9071000384.
+func TestKnownIssueSplitVotesAtDistantSitesStallWrites(t *testing.T) {
+	s := newDistantScenario(t, Options{Seed: 6, VoterCount: 6, RoundTrips: remoteSiteRoundTrips})
+	leader := s.getLeader()
+	partner := slices.DeleteFunc(s.listSiteMachines(leader.node.Site), (*machine).isLeader)[0]
+	leader.process.paused = true
+	replaceMachine(partner)
+	s.expectLongStall(s.getMachine("c1"))
 }
