@@ -43,6 +43,32 @@ func TestRefusedRunbookBlockLosesNothingAndCanBeRepeated(t *testing.T) {
 	}
 }
 
+// restoringShell refuses a second restore, as the command does. The file "started" exists while the node runs.
+const restoringShell = `
+	grantd() {
+		if [ "$2" = create-offline ]; then return; fi
+		grep -q former config.json && mkdir data && touch data/LOCK data/restored && echo '{"cluster_id": "id"}' > config.json
+	}
+	runuser() { "${@:4}"; }
+	systemctl() { if [ "$1" = start ]; then touch started; else rm -f started; fi; }
+`
+
+func TestRepeatedRunbookBlockKeepsARestoredVoterRunning(t *testing.T) {
+	blocksByHeading := readRunbookBlocks(t)
+	for name, test := range map[string]struct{ heading, setup string }{
+		"old disk":    {"Restore each voter", "mkdir data; touch data/LOCK"},
+		"new machine": {"Restore each voter", ":"},
+		"floor":       {"Lower the floor", "mkdir -p data/audit.archive"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, t.TempDir(), test.setup+`; echo id > cluster-id; echo '{"cluster_id": "former"}' > config.json; touch last-correct-time
+				for attempt in 1 2; do
+					bash -c "$BLOCK" && [ -e started -a -e data/restored ] || { echo "attempt $attempt"; find; exit 1; }
+				done`, "BLOCK="+restoringShell+strings.Join(blocksByHeading[test.heading], ""))
+		})
+	}
+}
+
 func readRunbookBlocks(t *testing.T) (blocksByHeading map[string][]string) {
 	blocksByHeading = map[string][]string{}
 	var heading string
