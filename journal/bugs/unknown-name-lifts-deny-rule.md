@@ -7,3 +7,4 @@ Found by a model that tested the operator's tools of version 0.6.0, with random 
 - **Fix.** A plan fails if it destroys or renames one rule while the name of another is unknown.
 - **Test.** `TestPlanFailsIfAnUnknownNameCanBeThatOfADestroyedDenyRule` and `TestUnknownNameConflictsWithTheReleaseByAnotherResourceInEitherOrder`.
 - **Cost.** Such a plan also fails if the names would differ, as when two rules get new random suffixes. It passes once the source of the names has been applied with `-target`.
+- **Remainder.** The same model found that the name of a tainted rule could still pass to an unknown one, because Terraform plans a tainted resource without its prior state. Now the apply refuses to delete a rule whose name it has refused to another resource. If the deletion comes first, the other resource takes the name, and the rule denies nothing in between, like any tainted one. The tests are `TestApplyKeepsATaintedDenyRuleWhoseNamePassesToAnUnknownName` and `TestRefusedClaimOfANameBlocksTheDeletionOfItsRule`.

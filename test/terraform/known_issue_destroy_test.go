@@ -9,7 +9,7 @@ import (
 	"polaris.example/grantd/internal/base/testutil"
 )
 
-// The state has the rule at index 1 and the configuration at index 0, as after a failed creation of two rules with one name.
+// The state has the rule at index 1 and the configuration at index 0, as after a move without a moved block.
 func TestKnownIssueDestroyFailsForADenyRuleAtAnotherAddress(t *testing.T) {
 	w := newServerWorkspace(t)
 	w.writeResources(`resource "grantd_deny_rule" "r" {; count = 1; name = "first"; resource = "a"; actions = ["read"]; ttl = "1d";};`)

@@ -219,6 +219,7 @@ func (r *itemResource) ModifyPlan(ctx context.Context, request resource.ModifyPl
 		}
 		return
 	}
+	defer r.lockRuleName(declaration)()
 	c, err := r.compareItem(ctx, declaration, prior, memory)
 	if err == nil {
 		err = r.checkRuleName(c, &response.Diagnostics)
@@ -269,9 +270,13 @@ func (r *itemResource) Update(ctx context.Context, request resource.UpdateReques
 }
 
 func (r *itemResource) Delete(ctx context.Context, request resource.DeleteRequest, response *resource.DeleteResponse) {
+	defer r.lockRuleName(request.State.Raw)()
 	c, err := r.compareItem(ctx, request.State.Raw, request.State.Raw, loadMemory(ctx, request.Private, request.State.Raw))
 	if c.state != nil {
-		if c.plan, err = manifest.NewDeletionPlan(c.state, c.item); err == nil {
+		if c.plan, err = manifest.NewDeletionPlan(c.state, c.item); err == nil && len(c.plan.Changes) > 0 {
+			err = r.ruleNames.checkDeletion(c.item)
+		}
+		if err == nil {
 			_, err = r.applyPlan(ctx, c.plan)
 		}
 	}

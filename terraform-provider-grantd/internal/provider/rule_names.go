@@ -7,20 +7,23 @@ import (
 	"sync"
 
 	"github.com/hashicorp/terraform-plugin-framework/diag"
+	"github.com/hashicorp/terraform-plugin-go/tftypes"
 
 	"polaris.example/grantd/internal/ops/manifest"
 )
 
-// ruleNameUse is a set of what the resources of one plan do with the name of an existing deny rule.
+// ruleNameUse is a set of what the resources of one plan or one apply do with the name of a deny rule.
 type ruleNameUse int
 
 const (
 	// nameRead is the refresh of a resource that has the rule.
 	nameRead ruleNameUse = 1 << iota
-	// nameClaimed is the plan of a resource without a prior state: a new or a tainted one.
+	// nameClaimed is the plan of a new, tainted or renamed resource whose name is in use.
 	nameClaimed
 	// nameReleased is the plan of a destruction or a renaming. The replacement of a tainted resource has none.
 	nameReleased
+	// nameReserved is the plan of a new, tainted or renamed resource whose name is free.
+	nameReserved
 )
 
 // ruleNameTracker fails a plan in which the name of a deny rule passes from one resource to another. Terraform would destroy the
@@ -53,6 +56,26 @@ func (t *ruleNameTracker) claimName(rule manifest.Item) error {
 		return newRuleExistsError(rule)
 	}
 	return t.addCreation(&rule)
+}
+
+// reserveName fails for the second resource with one free name. The apply would create either, and leave it at an address
+// that the corrected configuration may lack.
+func (t *ruleNameTracker) reserveName(rule manifest.Item) error {
+	if t.addUse(rule.GetKey(), nameReserved)&nameReserved != 0 {
+		return fmt.Errorf("%s %w in the plan, in another resource; give each rule its own name", rule.GetKey(), errExists)
+	}
+	return nil
+}
+
+// checkDeletion fails if this apply has refused the name of rule to another resource. Terraform plans each resource again
+// during the apply, which is the first plan with a name that was unknown.
+func (t *ruleNameTracker) checkDeletion(rule manifest.Item) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.usesByKey[rule.GetKey()]&nameClaimed != 0 {
+		return fmt.Errorf("%s is kept, because another resource declares its name and has failed", rule.GetKey())
+	}
+	return nil
 }
 
 // addCreation takes a plan without a prior state, and its rule if that has a name in use. Such a plan must be the only one,
@@ -111,11 +134,12 @@ func (r *itemResource) checkRuleName(c comparison, diagnostics *diag.Diagnostics
 	isInUse, hasPrior := c.otherRecord != nil && !c.state.HasEnded(c.item), c.prior.GetText("name") != ""
 	switch {
 	case isInUse && hasPrior:
+		r.ruleNames.addUse(c.item.GetKey(), nameClaimed)
 		return newRuleExistsError(c.item)
 	case hasPrior:
-		return r.ruleNames.releaseName(c.prior)
+		return cmp.Or(r.ruleNames.releaseName(c.prior), r.reserveRuleName(c))
 	case !isInUse:
-		return r.ruleNames.addCreation(nil)
+		return cmp.Or(r.ruleNames.addCreation(nil), r.reserveRuleName(c))
 	}
 	err := r.ruleNames.claimName(c.item)
 	if err == nil {
@@ -124,4 +148,23 @@ func (r *itemResource) checkRuleName(c comparison, diagnostics *diag.Diagnostics
 				"Run untaint to keep it. Otherwise the creation will fail.")
 	}
 	return err
+}
+
+// reserveRuleName ignores a rule that has ended, whose name another resource can use.
+func (r *itemResource) reserveRuleName(c comparison) error {
+	if c.state.HasEnded(c.item) {
+		return nil
+	}
+	return r.ruleNames.reserveName(c.item)
+}
+
+// lockRuleName orders the plan of a deny rule and the deletion of one with its name: the plan finds the name free,
+// or the deletion finds the claim. It does nothing for another kind.
+func (r *itemResource) lockRuleName(declaration tftypes.Value) (unlock func()) {
+	if r.kind == manifest.DenyRule {
+		if rule, err := r.decodeItem(declaration); err == nil {
+			return lockItem(rule)
+		}
+	}
+	return func() {}
 }

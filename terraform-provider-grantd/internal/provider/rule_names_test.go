@@ -31,3 +31,14 @@ func TestUnknownNameConflictsWithTheReleaseByAnotherResourceInEitherOrder(t *tes
 		}
 	}
 }
+
+func TestRefusedClaimOfANameBlocksTheDeletionOfItsRule(t *testing.T) {
+	tracker := ruleNameTracker{usesByKey: map[string]ruleNameUse{}}
+	rule := manifest.Item{Kind: manifest.DenyRule, Spec: &pb.PutDenyRuleRequest{Name: "freeze"}}
+	if err := tracker.checkDeletion(rule); err != nil {
+		t.Fatalf("the deletion before the claim failed: %v", err)
+	}
+	if tracker.claimName(rule) == nil || tracker.checkDeletion(rule) == nil {
+		t.Error("the claim or the deletion after it succeeded, expected two errors")
+	}
+}
