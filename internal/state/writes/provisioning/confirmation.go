@@ -225,6 +225,7 @@ func separateNewHire(e *execution.Context, user *pb.DirectoryEntry) {
 	e.Directory.PutEntryHistory(user, history)
 	indexDormantGroups(e, user, nil)
 	separatePeople(e, present, earlier, user.Target)
+	moveFormerExternalIDs(e, present.DirectorySubjects, earlier.PersonId, present.PersonId)
 	if len(activations) > 1 {
 		people.MarkUndecided(earlier)
 	}

@@ -104,3 +104,26 @@ func TestRepeatedDeactivationOfAStagedUserKeepsItsLinksStaged(t *testing.T) {
 		"activate ann, deprovision ann, activate ann": true,
 	})
 }
+
+func TestExternalIDOfADeletedUserOutlastsAMerge(t *testing.T) {
+	const hireSteps = leaverSteps + "delete old, create old 2, create main 2, "
+	const accountSteps = leaverSteps + "delete old, create new 2, create gone 3, link new gone, delete gone, create main 2, "
+	for _, test := range []struct{ steps, samePerson, otherPerson string }{
+		{hireSteps + "create back 1", "key", ""},
+		{hireSteps + "confirm main RETURNING, create back 1", "key", ""},
+		{hireSteps + "confirm main NEW_HIRE, create back 1", "key", "main"},
+		{leaverSteps + "delete old, create old 2, rename old main, confirm main NEW_HIRE, create back 1", "key", "main"},
+		{accountSteps + "confirm main RETURNING, create back 3", "new", ""},
+		{accountSteps + "confirm main NEW_HIRE, create back 3", "new", "key"},
+		{"link old key, create old 1, create new 2, delete old, deactivate new, link new old, create back 1", "new", ""},
+	} {
+		t.Run(test.steps, func(t *testing.T) {
+			f := statetest.NewFixture(t)
+			runDirectorySteps(f, test.steps)
+			expectSamePerson(f, "back", test.samePerson, true)
+			if test.otherPerson != "" {
+				expectSamePerson(f, "back", test.otherPerson, false)
+			}
+		})
+	}
+}

@@ -132,8 +132,26 @@ func mergePeople(e *execution.Context, person, other *pb.Person) {
 	}
 	e.GetPersonWriter().AddLinks(person, e.GetPersonTable().ListLinks(other)...)
 	if other.PersonId != "" && other.PersonId != person.PersonId {
+		moveFormerExternalIDs(e, other.DirectorySubjects, other.PersonId, person.PersonId)
 		e.GetPersonWriter().PutPerson(&pb.Person{PersonId: other.PersonId})
 		e.GetPersonWriter().PutLinks(other, nil)
+	}
+}
+
+// moveFormerExternalIDs takes the external IDs of the deleted users of subjects that no present user has.
+// Those that identify the person with sourceID then identify the one with targetID.
+func moveFormerExternalIDs(e *execution.Context, subjects []string, sourceID, targetID string) {
+	if !e.HasRule(migration.LinksOutlastUncertainty) {
+		return
+	}
+	people := e.GetPersonWriter()
+	for _, subject := range subjects {
+		deleted := &pb.DirectoryEntry{ExternalId: e.GetSubjectHistory(subject).FormerExternalId, Target: subject}
+		if deleted.ExternalId != "" && getUser(e, subject).Revision == 0 &&
+			e.GetUserTable().GetEntry(pb.DirectoryEntry_EXTERNAL_ID, deleted.ExternalId).Revision == 0 &&
+			people.FindPersonByExternalID(deleted).PersonId == sourceID {
+			people.PutExternalID(deleted, targetID)
+		}
 	}
 }
 

@@ -3,6 +3,8 @@ package provisioning
 import (
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/state/execution"
 	"polaris.example/grantd/internal/state/migration"
@@ -146,9 +148,7 @@ func (p *userPlan) storePerson(e *execution.Context, newID string, wasHolderSusp
 	for _, subjects := range p.laterSubjects {
 		recordLaterSubjects(e, []*pb.DirectoryEntry{p.user}, subjects)
 	}
-	for _, other := range p.joinedPeople {
-		mergePeople(e, person, other)
-	}
+	p.mergeJoinedPeople(e)
 	p.recordSubjectWithOtherUsers(e)
 	// A corrected external ID may be another person's. putPerson records it again if another user of this one has it.
 	isCorrected := p.hasNewExternalIDKey(e) && p.user.ExternalId != "" && !p.changesPerson &&
@@ -159,6 +159,22 @@ func (p *userPlan) storePerson(e *execution.Context, newID string, wasHolderSusp
 	removeSubject(e, person, p.user.Target)
 	person.DirectorySubjects = append(person.DirectorySubjects, p.user.Target)
 	putPerson(e, person, newID)
+}
+
+// mergeJoinedPeople gives p.person the ID of p.earlierHolder, if there is one. That holder keeps the ID after
+// separateNewHire, so the external IDs of its deleted users still identify it.
+func (p *userPlan) mergeJoinedPeople(e *execution.Context) {
+	if p.earlierHolder != nil {
+		own := proto.CloneOf(p.person)
+		p.person.Reset()
+		mergePeople(e, p.person, p.earlierHolder)
+		mergePeople(e, p.person, own)
+	}
+	for _, other := range p.joinedPeople {
+		if other != p.earlierHolder {
+			mergePeople(e, p.person, other)
+		}
+	}
 }
 
 // recordSubjectWithOtherUsers adds the subject of p.user to each other unconfirmed user of its person that certainly has the same holder.

@@ -22,6 +22,8 @@ type userPlan struct {
 	// joinedPeople are merged into person. If an admin has suspended any of them, mergedNames has the names that are suspended now.
 	joinedPeople []*pb.Person
 	mergedNames  personNames
+	// earlierHolder is the first of joinedPeople that a confirmation can separate from the user again, or nil.
+	earlierHolder *pb.Person
 	// laterSubjects has, for each merged person, the subjects that certainly belong to the present holder of the user.
 	laterSubjects [][]string
 	// spellingHolders have linked a letter case of the user's subject.
@@ -93,7 +95,7 @@ func (p *userPlan) planMerges(e *execution.Context) {
 	}
 	firstHolderIndex := len(candidates)
 	candidates = append(candidates, p.listSubjectHolders(e)...)
-	joinedCount, joinsEarlierHolder := 0, false
+	joinedCount := 0
 	for index, other := range candidates {
 		if other.PersonId == "" || other.PersonId == p.person.PersonId || p.isJoined(other) {
 			continue
@@ -102,13 +104,13 @@ func (p *userPlan) planMerges(e *execution.Context) {
 		if countPresentSubjects(e, p.person)+count <= tables.MaxPersonSubjectCount || findsByEveryKey && p.changesKey() {
 			p.joinedPeople, joinedCount = append(p.joinedPeople, other), count
 			if p.isSubjectUncertain && index >= firstHolderIndex {
-				joinsEarlierHolder = true
+				p.earlierHolder = cmp.Or(p.earlierHolder, other)
 			} else {
 				p.laterSubjects = append(p.laterSubjects, tables.ListPersonSubjects(other))
 			}
 		}
 	}
-	if joinsEarlierHolder {
+	if p.earlierHolder != nil {
 		getLatestActivation(p.history).JoinsEarlierHolder = true
 		if !p.isEntryUncertain {
 			p.laterSubjects = append(p.laterSubjects, p.listOwnSubjects(e))

@@ -1,0 +1,8 @@
+# A merge of two people lost the `externalId` of a deleted user
+
+- **Found by:** a model that tested the fixes of people in version 0.6.0. One of those fixes had caused the case of the new hire.
+- **Symptom:** SCIM deleted a leaver, and gave its linked sign-in to a new hire who already had a user. When the leaver returned with its `externalId`, it was another person and escaped its suspension. `person link` with a deleted user had the same effect.
+- **Cause:** a merge deletes one person's ID, and `putPerson` records the remaining ID only for the external IDs of present users.
+- **Fix:** from format 6, a merge with an earlier holder keeps that holder's ID. Every merge, and `--new-hire`, also moves the external IDs of the deleted users whose subjects the person still has (`moveFormerExternalIDs`).
+- **Cost:** the new hire's person ID changes at the merge, and again with `--new-hire`.
+- **Test:** `TestExternalIDOfADeletedUserOutlastsAMerge`.
