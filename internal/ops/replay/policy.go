@@ -56,7 +56,7 @@ func (r *replay) repeatRuleActions(ctx context.Context) error {
 		for _, rule := range page.GetDenyRules() {
 			actions := model.CanonicalizeActions(slices.Concat(rule.Actions, r.lost.addedActionsByRule[name]))
 			if len(actions) > len(rule.Actions) {
-				err = r.putRuleActions(ctx, rule, actions)
+				err = putRuleActions(ctx, r, rule, actions)
 			}
 		}
 		if err != nil {
@@ -67,7 +67,7 @@ func (r *replay) repeatRuleActions(ctx context.Context) error {
 }
 
 // putRuleActions puts rule again with actions. A rule still lists its deleted action sets, which no put may name.
-func (r *replay) putRuleActions(ctx context.Context, rule *pb.DenyRule, actions []string) error {
+func putRuleActions(ctx context.Context, r *replay, rule *pb.DenyRule, actions []string) error {
 	request := &pb.PutDenyRuleRequest{
 		Name: rule.Name, Resource: rule.Resource, Actions: actions, ExceptGroups: rule.ExceptGroups,
 		NotBefore: rule.NotBefore, ExpiresAt: rule.ExpiresAt, Reason: rule.Reason,
