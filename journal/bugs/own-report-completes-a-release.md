@@ -10,4 +10,5 @@ Found by the history checker of `TestRollingRestartKeepsEveryRaftID`, in one run
 - **Fix.** The replica publishes a view with its new report before it counts that report toward a release, as it does before it sends the report to others. Exchanging the two stores would only have moved the gap.
 - **Test.** `TestCheckProcessAllowsNoGrantThatItsReplicaHasShownRevoked` checks at both processes between the two stores, and failed before the fix. It kills the mutant "own report counted before its view is shared".
   `spec/checkprocess.pml` now has the replica's own report, and `MUTANT_OWN_REPORT_BEFORE_SHARING`.
+- **On real processes.** Another model held the thread of an unchanged replica between the two stores with `ptrace`. Before the fix, 64 of 7,656 racing checks broke P2, some by allowing a revoked grant. After it, none of about 82,000 did.
 - **Cost.** One more view for each report, which is at most about 40 a second outside a bulk load.

@@ -171,7 +171,7 @@ func (c *console) requireSession(handler pageHandler) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
 		_, isDev := c.signIn.(*devSignIn)
 		p := newPage(writer, request)
-		p.noticeCookie = cookie{name: "grantd-notice", isPlainHTTP: isDev}
+		p.noticeCookie = cookie{name: noticeCookieName, isPlainHTTP: isDev}
 		err := c.openSession(p)
 		if author := request.URL.Query().Get(authorField); err == nil && author != "" && author != p.GetAuthorHash() {
 			p.redirectWithNotice(Path, notice{"The unsent form was another person's, so it was discarded.", true})

@@ -19,6 +19,8 @@ type notice struct {
 	IsWarning bool
 }
 
+const noticeCookieName = "grantd-notice"
+
 // redirectWithNotice ends a successful form submission.
 func (p *page) redirectWithNotice(target string, outcome notice) {
 	values := url.Values{"text": {fmt.Sprintf("%.500s", outcome.Text)}, "warning": {strconv.FormatBool(outcome.IsWarning)}}

@@ -139,13 +139,12 @@ func (s *oidcSignIn) finishFlow(c *console, writer http.ResponseWriter, request 
 	if failure != nil {
 		return failure
 	}
-	if err := c.revokeReplacedToken(request, caller.GetTokenId()); err != nil {
-		return err
-	}
+	warning := c.revokeReplacedToken(request, caller.GetTokenId())
 	if err := sessionCookie.setValue(writer, request, idToken); err != nil {
 		return err
 	}
-	http.Redirect(writer, request, sanitizeNext(saved.Get("next")), http.StatusSeeOther)
+	p := &page{writer: writer, request: request, noticeCookie: cookie{name: noticeCookieName}}
+	p.redirectWithNotice(sanitizeNext(saved.Get("next")), warning)
 	return nil
 }
 

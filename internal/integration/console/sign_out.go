@@ -15,13 +15,7 @@ import (
 func (c *console) revokeSessionToken(request *http.Request) error {
 	caller, _, failure := c.signIn.identifyCaller(request)
 	if caller.GetTokenId() != "" {
-		p := newPage(nil, request)
-		err := p.connectAPI(c.connect(caller))
-		if err == nil {
-			revocation := &pb.RevokeTokenRequest{OperationId: operationid.New(p.Now), TokenId: caller.TokenId, Reason: "sign-out"}
-			_, err = p.admin.RevokeToken(context.WithoutCancel(request.Context()), revocation)
-		}
-		failure = apierror.From(err)
+		failure = c.revokeToken(request, caller)
 	}
 	if failure == nil || isRefusalPermanent(caller, failure) {
 		return nil
@@ -35,15 +29,28 @@ func (c *console) revokeSessionToken(request *http.Request) error {
 }
 
 // revokeReplacedToken revokes the session's token before a sign-in replaces it, because a later sign-out has only the new one.
-// It ignores a failure that no retry would change: the suspension of the previous user must not prevent a sign-in.
-func (c *console) revokeReplacedToken(request *http.Request, newTokenID string) error {
-	if previous, _, _ := c.signIn.identifyCaller(request); previous.GetTokenId() == newTokenID {
-		return nil
+// It returns a warning if that token could still work. A failure prevents no sign-in, whose code cannot be redeemed again.
+func (c *console) revokeReplacedToken(request *http.Request, newTokenID string) notice {
+	previous, _, _ := c.signIn.identifyCaller(request)
+	if previous.GetTokenId() == "" || previous.GetTokenId() == newTokenID {
+		return notice{}
 	}
-	if failure := apierror.From(c.revokeSessionToken(request)); failure != nil && failure.IsRetryable() {
-		return apierror.New(failure.Reason, "The cluster cannot end this browser's previous session now (%s). Sign in again.", failure.Reason)
+	failure := c.revokeToken(request, previous)
+	if failure == nil || isRefusalPermanent(previous, failure) {
+		return notice{}
 	}
-	return nil
+	return notice{Text: "A copy of this browser's previous session would work until it expires: " + failure.Message, IsWarning: true}
+}
+
+// revokeToken revokes the token of caller in that caller's name.
+func (c *console) revokeToken(request *http.Request, caller *wire.Caller) *apierror.Error {
+	p := newPage(nil, request)
+	err := p.connectAPI(c.connect(caller))
+	if err == nil {
+		revocation := &pb.RevokeTokenRequest{OperationId: operationid.New(p.Now), TokenId: caller.TokenId, Reason: "sign-out"}
+		_, err = p.admin.RevokeToken(context.WithoutCancel(request.Context()), revocation)
+	}
+	return apierror.From(err)
 }
 
 // isRefusalPermanent reports whether failure shows that the session's token can never work. caller has no token ID if that token is

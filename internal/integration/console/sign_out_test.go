@@ -60,14 +60,32 @@ func TestSignOutWarnsUnlessTheRefusalOfItsTokenIsPermanent(t *testing.T) {
 	}
 }
 
-func TestSignInFailsOnlyIfARetryCouldRevokeTheReplacedToken(t *testing.T) {
+func TestSignInWarnsIfTheReplacedTokenCouldStillWork(t *testing.T) {
 	for _, test := range []struct {
 		newTokenID, reason string
-		expectsError       bool
-	}{{"2", apierror.NoQuorum, true}, {"2", apierror.Unauthenticated, false}, {"1", apierror.NoQuorum, false}} {
+		expectsWarning     bool
+	}{{"2", apierror.NoQuorum, true}, {"2", apierror.Unauthenticated, true}, {"1", apierror.NoQuorum, false}} {
 		connection := failingConnection{failure: apierror.New(test.reason, "the call is refused")}
 		c := &console{connect: func(*wire.Caller) grpc.ClientConnInterface { return connection }, signIn: tokenSignIn{}}
-		err := c.revokeReplacedToken(httptest.NewRequestWithContext(t.Context(), http.MethodGet, CallbackPath, nil), test.newTokenID)
-		testutil.RequireEqual(t, "whether token "+test.newTokenID+" is refused after "+test.reason, err != nil, test.expectsError)
+		outcome := c.revokeReplacedToken(httptest.NewRequestWithContext(t.Context(), http.MethodGet, CallbackPath, nil), test.newTokenID)
+		testutil.RequireEqual(t, "whether token "+test.newTokenID+" gets a warning after "+test.reason, outcome.IsWarning, test.expectsWarning)
 	}
+}
+
+// unverifiableSignIn counts its attempts to verify a cookie whose key cannot be fetched.
+type unverifiableSignIn struct {
+	NoSignIn
+	attemptCount int
+}
+
+func (s *unverifiableSignIn) identifyCaller(*http.Request) (*wire.Caller, string, *apierror.Error) {
+	s.attemptCount++
+	return nil, "", apierror.New(apierror.IdentityProviderUnavailable, "the keys have not arrived")
+}
+
+func TestSignInVerifiesTheReplacedCookieOnce(t *testing.T) {
+	signIn := &unverifiableSignIn{}
+	c := &console{signIn: signIn}
+	c.revokeReplacedToken(httptest.NewRequestWithContext(t.Context(), http.MethodGet, CallbackPath, nil), "2")
+	testutil.RequireEqual(t, "the count of verifications", signIn.attemptCount, 1)
 }
