@@ -51,7 +51,8 @@ func TestReplayKeepsTheActionsThatARuleHadThroughADeletedSet(t *testing.T) {
 	acceptDataLoss(own)
 	testutil.RequireNoError(t, replayHistory(lost, own))
 	rule := own.Machine.GetSummary().FindDenyRule("freeze")
-	testutil.RequireEqual(t, "the rule's actions and sets", fmt.Sprint(rule.GetActions(), rule.GetActionSets()), "[deploy drop write] [removals]")
+	testutil.RequireEqual(t, "the denied actions", fmt.Sprint(rule.GetActions()), "[deploy drop write]")
+	testutil.RequireEqual(t, "the rule's action sets", fmt.Sprint(rule.GetActionSets()), "[removals]")
 }
 
 func TestReplayFailsUntilItHasPutARuleThatNamesALostGroup(t *testing.T) {
