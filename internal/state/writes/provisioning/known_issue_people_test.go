@@ -105,3 +105,24 @@ func TestKnownIssueUsersStayOnePersonAfterACorrection(t *testing.T) {
 		})
 	}
 }
+
+// The admin confirms that the entry has the same holder, which does not make it the earlier holder of "main".
+func TestKnownIssueReturnUnderAnOffboardedLinkRestoresTheLeaversRoles(t *testing.T) {
+	f := statetest.NewFixture(t)
+	f.ExpectWrite("admin", f.NewAddRole("main", "auditor"), statetest.Succeeded)
+	runDirectorySteps(f, leaverSteps+"deactivate old, create new 3, deactivate new, return new main, confirm main RETURNING")
+	expectKnownIssue(t, "the employee has the leaver's role", len(f.Machine.GetSummary().Access.ListBindings("main")) > 0)
+}
+
+func TestKnownIssueDeletionOfAStagedAccountKeepsItsLinksSuspended(t *testing.T) {
+	f := statetest.NewFixture(t)
+	runDirectorySteps(f, "link ann key, stage ann 1, stage new 1, delete ann, activate new")
+	expectKnownIssue(t, "the certificate stays suspended", f.Machine.GetSummary().Access.IsSuspended("key"))
+}
+
+func TestKnownIssueLinkLosesTheExternalIDOfADeletedUserWhoseNameWasReused(t *testing.T) {
+	f := statetest.NewFixture(t)
+	runDirectorySteps(f, "link old key, create old 1, delete old, create old 2, create new 3, deactivate new, link new key, "+
+		"suspend key, create back 1")
+	expectKnownIssue(t, "the returning user escapes its suspension", !f.Machine.GetSummary().Access.IsSuspended("back"))
+}
