@@ -5,4 +5,5 @@
 - **Cause:** `isOffboarded` accepted any active user of the person, and `listOrphanedLinks` ignores deleted users.
 - **Fix:** both commands skip the linked subjects that links and external IDs connect only to inactive or deleted users (`listDisconnectedLinks`). The former names of one deleted user count as connected.
 - **Cost:** if SCIM has replaced a user by a creation and a deletion, and later changed its `externalId`, a subject that was linked to the deleted user needs `--override-offboarding` after a suspension. Linking it to the present user avoids that.
-- **Tests:** `TestCommandForAJoinedUserKeepsALeaversLinkSuspended`, `TestLinkOfADeletedAccountIsReinstatedWithItsPerson`.
+  No write distinguishes this from a deleted leaver and a corrected colleague.
+- **Tests:** `TestCommandForAJoinedUserKeepsALeaversLinkSuspended`, `TestLinkOfADeletedAccountIsReinstatedWithItsPerson`, and for the cost the expected failure `TestKnownIssueLinkOfAReplacedUserStaysSuspendedAfterACorrection`.

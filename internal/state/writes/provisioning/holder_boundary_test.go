@@ -89,10 +89,13 @@ func TestCommandForAJoinedUserKeepsALeaversLinkSuspended(t *testing.T) {
 
 func TestLinkOfADeletedAccountIsReinstatedWithItsPerson(t *testing.T) {
 	expectKeySuspensions(t, "link ann key, create ann 1, ", map[string]bool{
-		"create new 1, delete ann, suspend new, reinstate new":                          false,
-		"rename ann anne, create new 1, delete ann, suspend new, reinstate new":         false,
-		"create new 1, delete ann, deactivate new, activate new, confirm new RETURNING": false,
-		"rename ann anne, correct ann 2, suspend anne, reinstate anne":                  false,
+		"rename ann anne, delete ann, create anne 1, reinstate key":                                        false,
+		"rename ann anne, delete ann, create anne 1, reinstate key, suspend anne, reinstate anne":          false,
+		"delete ann, create new 1, reinstate key, correct new 2, link new key, suspend new, reinstate new": false,
+		"create new 1, delete ann, suspend new, reinstate new":                                             false,
+		"rename ann anne, create new 1, delete ann, suspend new, reinstate new":                            false,
+		"create new 1, delete ann, deactivate new, activate new, confirm new RETURNING":                    false,
+		"rename ann anne, correct ann 2, suspend anne, reinstate anne":                                     false,
 	})
 }
 

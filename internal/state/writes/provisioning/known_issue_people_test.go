@@ -126,3 +126,10 @@ func TestKnownIssueLinkLosesTheExternalIDOfADeletedUserWhoseNameWasReused(t *tes
 		"suspend key, create back 1")
 	expectKnownIssue(t, "the returning user escapes its suspension", !f.Machine.GetSummary().Access.IsSuspended("back"))
 }
+
+// Both users are one human. The same writes delete a leaver and correct a colleague's external ID.
+func TestKnownIssueLinkOfAReplacedUserStaysSuspendedAfterACorrection(t *testing.T) {
+	f := statetest.NewFixture(t)
+	runDirectorySteps(f, "link ann key, create ann 1, create new 1, delete ann, correct new 2, suspend new, reinstate new")
+	expectKnownIssue(t, "the certificate stays suspended", f.Machine.GetSummary().Access.IsSuspended("key"))
+}

@@ -93,7 +93,11 @@ func listDisconnectedLinks(e *execution.Context, person *pb.Person) []string {
 	}
 	links = append(links, listDirectoryLinks(e, person, users)...)
 	_, remainder := splitPerson(e, person, followLinks(e, person, activeSubjects, links))
-	part, _ := splitPerson(e, remainder, followLinks(e, person, remainder.DirectorySubjects, links))
+	// A former name of a deleted user records no external ID, so it may belong to the holder of an active user.
+	offboardedSubjects := slices.DeleteFunc(slices.Clone(remainder.DirectorySubjects), func(subject string) bool {
+		return findUserOfName(e, users, subject) == nil && e.GetSubjectHistory(subject).FormerExternalId == ""
+	})
+	part, _ := splitPerson(e, remainder, followLinks(e, person, offboardedSubjects, links))
 	return part.LinkedSubjects
 }
 
