@@ -18,6 +18,10 @@ import (
 
 // Before format 6, a replica of version 0.5.0 can answer, which lists no reuses. This file finds them in the audit log.
 
+// maxSeparateSearchCount is the number of users above which one read of the whole log replaces a search for each,
+// because each search can cost the replica nearly as much as that read.
+const maxSeparateSearchCount = 32
+
 // searchReuses adds the unlisted reuses of the subjects of items. users has the entries whose targets are exactly those.
 func (r *stateReader) searchReuses(ctx context.Context, items []Item, users []*pb.DirectoryEntry) error {
 	if r.state.hasFormat6() || r.state.lacksClock() { // Without a clock, the cluster accepts no new right.
@@ -35,15 +39,23 @@ func (r *stateReader) searchReuses(ctx context.Context, items []Item, users []*p
 	for _, user := range users {
 		usersBySubject[user.Target] = user
 	}
+	searchedUsers := map[string]*pb.DirectoryEntry{}
+	for subject := range isSelected {
+		if user := cmp.Or(usersBySubject[subject], usersByLowercase[model.LowercaseASCII(subject)]); user != nil {
+			searchedUsers[subject] = user
+		}
+	}
+	var changesBySubject map[string][]*pb.AuditMatch
+	if len(searchedUsers) > maxSeparateSearchCount {
+		if changesBySubject, err = r.readAllUserChanges(ctx); err != nil {
+			return fmt.Errorf("search the audit log for former users: %w", err)
+		}
+	}
 	searches, ctx := errgroup.WithContext(ctx)
 	searches.SetLimit(concurrentReadCount)
-	for subject := range isSelected {
-		user := cmp.Or(usersBySubject[subject], usersByLowercase[model.LowercaseASCII(subject)])
-		if user == nil {
-			continue
-		}
+	for subject, user := range searchedUsers {
 		searches.Go(func() error {
-			index, err := r.searchReuseIndex(ctx, subject, user)
+			index, err := r.searchReuseIndex(ctx, subject, user, changesBySubject)
 			if err != nil {
 				return fmt.Errorf("search the audit log for a former user of %q: %w", subject, err)
 			}
@@ -104,27 +116,23 @@ func (s *State) selectSearchedSubjects(items []Item) map[string]bool {
 
 // searchReuseIndex returns the log index at which subject has passed from another user to user, or 0.
 // A search matches one spelling, so it misses a former user whose spelling is not subject, the target of user or their lowercase form.
-func (r *stateReader) searchReuseIndex(ctx context.Context, subject string, user *pb.DirectoryEntry) (uint64, error) {
+// allChanges is the result of readAllUserChanges, or nil.
+func (r *stateReader) searchReuseIndex(
+	ctx context.Context, subject string, user *pb.DirectoryEntry, allChanges map[string][]*pb.AuditMatch,
+) (index uint64, err error) {
 	spellings := []string{subject, user.Target}
 	if tables.IsNamedByUserName(user) {
 		spellings = append(spellings, model.LowercaseASCII(subject))
 	}
 	var matches []*pb.AuditMatch
 	for _, spelling := range slices.Compact(slices.Sorted(slices.Values(spellings))) {
-		if err := visitPages(func(token string) (string, error) {
-			page, err := r.client.QueryAudit(ctx, &pb.QueryAuditRequest{Subject: spelling, PageToken: token, PageSize: pageSize})
-			for _, match := range page.GetMatches() {
-				event := match.GetEvent()
-				isNewHire := event.GetWrite().GetConfirmPerson().GetIdentity() == pb.ConfirmPersonRequest_NEW_HIRE
-				isRelevant := isNewHire || getEntryID(event.GetWrite()) != ""
-				if isRelevant && event.ErrorReason == "" && event.GetChange().GetSubject() == spelling {
-					matches = append(matches, match)
-				}
+		changes := allChanges
+		if changes == nil {
+			if changes, err = r.readUserChanges(ctx, spelling); err != nil {
+				return 0, err
 			}
-			return page.GetNextPageToken(), err
-		}); err != nil {
-			return 0, err
 		}
+		matches = append(matches, changes[spelling]...)
 	}
 	slices.SortStableFunc(matches, func(a, b *pb.AuditMatch) int { return cmp.Compare(b.Sequence, a.Sequence) })
 	history := subjectHistory{user: user}
@@ -134,6 +142,32 @@ func (r *stateReader) searchReuseIndex(ctx context.Context, subject string, user
 		}
 	}
 	return 0, nil
+}
+
+// readAllUserChanges fails for a caller that may not search for other subjects, whose unfiltered search would have only its own events.
+func (r *stateReader) readAllUserChanges(ctx context.Context) (map[string][]*pb.AuditMatch, error) {
+	if _, err := r.client.QueryAudit(ctx, &pb.QueryAuditRequest{Subject: "grantd:apply", SecurityOnly: true, PageSize: 1}); err != nil {
+		return nil, err
+	}
+	return r.readUserChanges(ctx, "")
+}
+
+// readUserChanges returns, by their subjects, the changes of SCIM entries and the confirmations of new hires
+// among the audit events of subject, or among all if it is empty.
+func (r *stateReader) readUserChanges(ctx context.Context, subject string) (map[string][]*pb.AuditMatch, error) {
+	changesBySubject := map[string][]*pb.AuditMatch{}
+	return changesBySubject, visitPages(func(token string) (string, error) {
+		page, err := r.client.QueryAudit(ctx, &pb.QueryAuditRequest{Subject: subject, PageToken: token, PageSize: pageSize})
+		for _, match := range page.GetMatches() {
+			event := match.GetEvent()
+			isNewHire := event.GetWrite().GetConfirmPerson().GetIdentity() == pb.ConfirmPersonRequest_NEW_HIRE
+			if (isNewHire || getEntryID(event.GetWrite()) != "") && event.ErrorReason == "" {
+				changed := event.GetChange().GetSubject()
+				changesBySubject[changed] = append(changesBySubject[changed], match)
+			}
+		}
+		return page.GetNextPageToken(), err
+	})
 }
 
 // getEntryID returns "" for a write that changes no SCIM entry.

@@ -3,6 +3,7 @@ package manifest_test
 import (
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"google.golang.org/grpc"
@@ -20,11 +21,14 @@ import (
 
 // connectThroughOldReplica returns a client of a proxy that, like version 0.5.0, reports format 5 and lists no reuses.
 // It finds no audit record before firstRetainedIndex, because the test server has no retention.
-func connectThroughOldReplica(t *testing.T, address string, firstRetainedIndex uint64) *client.Client {
+func connectThroughOldReplica(t *testing.T, address string, firstRetainedIndex uint64, observers ...func(method string)) *client.Client {
 	upstream, err := grpc.NewClient(address, grpc.WithTransportCredentials(insecure.NewCredentials()))
 	testutil.RequireNoError(t, err)
 	proxy := grpc.NewServer(grpc.UnknownServiceHandler(func(_ any, stream grpc.ServerStream) error {
 		method, _ := grpc.MethodFromServerStream(stream)
+		for _, observe := range observers {
+			observe(method)
+		}
 		request, status, entries, page := &emptypb.Empty{}, &pb.GetStatusResponse{}, &pb.ListDirectoryEntriesResponse{}, &pb.QueryAuditResponse{}
 		var response proto.Message = &emptypb.Empty{} // It keeps all fields as unknown ones.
 		switch method {
@@ -126,4 +130,26 @@ func TestReuseThatWasAcceptedAtAnOldReplicaStaysAccepted(t *testing.T) {
 	testutil.RequireEqual(t, "writes of the next run", applyItems(t, oldConnection, leaverItems, keepState).CountWrites(), 0)
 	plan = planItems(t, connection, leaverItems+"\ngrants: [{subject: u1, resource: a, actions: read}]", keepState)
 	testutil.RequireEqual(t, "creations after the upgrade", len(plan.Changes), 1)
+}
+
+func TestPlanForManyUsersReadsTheAuditLogOfAnOldReplicaOnce(t *testing.T) {
+	address := startServer(t)
+	connection, keepState := connectToAddress(t, address), func(*manifest.State) {}
+	runWrites(t, connection, provisionerWrite, formatUserWrite("first", "first", "u1", 0), deletionWrite,
+		formatUserWrite("second", "second", "U1", 0))
+	items := "roles:\n- {role: admin, subject: u1}\n"
+	for index := range 40 {
+		subject := fmt.Sprint("other", index)
+		runWrites(t, connection, formatUserWrite(subject, subject, subject, 0))
+		items += fmt.Sprintf("- {role: checker, subject: %s}\n", subject)
+	}
+	var searchCount atomic.Int64
+	plan := planItems(t, connectThroughOldReplica(t, address, 0, func(method string) {
+		if method == pb.AuditService_QueryAudit_FullMethodName {
+			searchCount.Add(1)
+		}
+	}), items, keepState)
+	testutil.RequireEqual(t, "count of omissions", len(plan.Withheld), 1)
+	testutil.RequireEqual(t, "omissions", fmt.Sprint(plan.Withheld), fmt.Sprint(planItems(t, connection, items, keepState).Withheld))
+	testutil.RequireEqual(t, "audit searches", searchCount.Load(), 2)
 }
