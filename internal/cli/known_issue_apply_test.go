@@ -31,3 +31,15 @@ func TestKnownIssueReplayOmitsARestoredItemWhoseRevokedRecordWasPurged(t *testin
 	f.applyFile(content, "--restore-revoked")
 	f.expectKnownIssue("the grant counts as revoked by hand", len(f.restoreAndReplay(image).planFile(content).Withheld) > 0)
 }
+
+func TestKnownIssueApplyReturnsAScopeThatWasRemovedBeforeTheReplay(t *testing.T) {
+	lost := newApplyFixture(t)
+	lost.applyFile(formatScopeFile("a"), "")
+	image := lost.createBackup()
+	lost.applyFile(formatScopeFile("b"), "--prune")
+	lost.applyFile(formatScopeFile("a"), "--prune")
+	f := lost.restoreAndReplayAfter(image, func(restored *applyFixture, _ func()) {
+		restored.runCommands("role remove u1 checker --scope a")
+	})
+	f.expectKnownIssue("the removed role returns", len(f.planFile(formatScopeFile("a")).Withheld) == 0)
+}
