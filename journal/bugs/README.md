@@ -14,6 +14,7 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [Running access outlived its entitlement's author, and a delegation its delegate's removal](access-outlives-suspended-author.md)
 - [A tenant's batch of action set writes exhausted the memory of every replica](action-set-writes-exhaust-memory.md)
 - [Long names in adapters' requests exhausted a replica's memory](adapter-mapping-exhausts-memory.md)
+- [After an admin's suspension of a leaver, a new hire under its linked sign-in needed no confirmation](admin-suspension-hides-offboarded-link.md)
 - [An admin's suspension of a SCIM user missed the spelling of its tokens](admin-suspension-misses-token-spelling.md)
 - [`apply` reported no change for an entitlement whose author had left](adopted-entitlement-depends-on-author.md)
 - [An abstract socket ended the agent with a `chmod` error](agent-abstract-socket.md)
@@ -46,7 +47,7 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [`apply` restored a grant to everyone that an admin had revoked](apply-restores-grant-to-everyone.md)
 - [A scheduled `apply` returned a removed role and a revoked entitlement](apply-returns-removed-role.md)
 - [A syntax error named a distant line, or none](apply-syntax-error-names-wrong-line.md)
-- [`apply` confused the removals of `replay-audit` with those by hand](apply-takes-replay-for-revocation-by-hand.md)
+- [Partly open: `apply` confused the removals of `replay-audit` with those by hand](apply-takes-replay-for-revocation-by-hand.md)
 - [A scheduled `apply` undid a revoke by hand](apply-undoes-revoke-by-hand.md)
 - [The audit archive dropped records at its disk budget](archive-drops-records-at-budget.md)
 - [`audit export --archive` damaged an earlier export](archive-export-damages-earlier-export.md)
@@ -117,6 +118,7 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [Checks stop after a freeze of all machines, or without time servers](clock-refusal-names-no-action.md)
 - [A cold start trusted a reduction that an earlier cold start had ended](cold-start-counts-ended-reduction.md)
 - [A cold start at distant sites did not wait for a link, and two faults then prevented an election](cold-start-omits-distant-link.md)
+- [A command for a colleague reinstated a leaver's certificate](colleague-reinstates-leavers-certificate.md)
 - [A command without the deployment directory accepted a replaced machine's key](command-forgets-retirements.md)
 - [Commands gave up within seconds while the first name server was silent](commands-give-up-on-slow-dns.md)
 - [Commands reported files as written before their renames were durable](commands-report-unsynced-renames.md)
@@ -389,6 +391,7 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [In Kubernetes, the other way of creating an object evaded a deny rule](kubernetes-creation-evades-deny-rule.md)
 - [Kubernetes refused a permitted list or watch of one name](kubernetes-name-selector.md)
 - [A port in the name of a Kubernetes service or pod evaded a deny rule](kubernetes-port-evades-deny-rule.md)
+- [After a freeze, a baseline that stays behind can widen decision intervals](lagging-baseline-widens-intervals.md)
 - [Baselines that had lost short freezes hid part of a new step back](lagging-baselines-hide-step-back.md)
 - [Open: a node that has not caught up serves its metrics to a revoked credential](lagging-node-serves-metrics.md)
 - [An `apply` of over 100 definitions could allow what neither file allows](large-apply-has-no-safe-order.md)
@@ -450,6 +453,7 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [One flipped bit in a MANIFEST revived a revoked grant](manifest-bit.md)
 - [The manual contradicted itself in fifteen places](manual-contradicts-itself.md)
 - [A large request got OVERLOADED on an idle replica](memory-waiter-misses-wakeup.md)
+- [A merge of two people lost the `externalId` of a deleted user](merge-loses-external-id-of-deleted-user.md)
 - [The middleware admitted encoded slashes](middleware-admits-encoded-slash.md)
 - [The middleware ended valid requests between two memberships that a deny rule excepts](middleware-ends-at-membership-boundary.md)
 - [One revoke made the middleware refuse everybody on that connection](middleware-poisons-connection.md)
@@ -508,6 +512,7 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [An entitlement without `required_approvals` granted at once](omitted-approvals-grant-at-once.md)
 - [`apply` turned an invalid entitlement into one that needed no approval](omitted-approver-removes-approval.md)
 - [An omitted entitlement kept its former terms for new members](omitted-entitlement-keeps-former-terms.md)
+- [`--returning` for an employee under a leaver's linked sign-in restores the leaver's rights](one-confirmation-covers-two-holders.md)
 - [One wrong witness blocked three voters after a power loss](one-wrong-witness-blocks-reboots.md)
 - [Four oracles accepted wrong versions of the product](oracles-accept-wrong-products.md)
 - [A user of another domain separated two accounts that share an external ID](other-domain-hides-second-account.md)
@@ -570,6 +575,7 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [Recent snapshots of three machines silently lost writes](recent-snapshots.md)
 - [A suspended user with a nickname escaped by a deletion and a creation](recreated-user-escapes-suspension.md)
 - [A recreated user hid the reuse of its name](recreated-user-hides-reuse.md)
+- [After a rename and a new creation, an active user's certificate counted as offboarded](recreated-user-loses-certificate.md)
 - [With subjects from `externalId`, a user that was created again lost its links](recreated-user-named-by-id-loses-links.md)
 - [Refused writes hid other records from the archive's budget](refusals-hide-archive-size.md)
 - [After a refused `apply`, the next run undid a revoke by hand](refused-apply-hides-a-revoke.md)
@@ -607,7 +613,7 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [A repeated deletion failed without end on some storage](repeated-deletion-fails-uploads.md)
 - [Extend, Back and Extend said "Access extended."](repeated-extension-reports-success.md)
 - [A repeated import reported imported rows as refused](repeated-import-refuses-imported-rows.md)
-- [Open: repeating the runbook's restore stops a voter on which it had succeeded](repeated-restore-block-stops-voter.md)
+- [Repeating the runbook's restore stopped a voter on which it had succeeded](repeated-restore-block-stops-voter.md)
 - [A repeated revoke multiplied its cascade in the audit log](repeated-revoke-multiplies-cascade.md)
 - [A tenant's replaced actions exhausted the memory of every replica](replaced-actions-exhaust-memory.md)
 - [`node replace` declared the replacement of a VM `continuous`](replacement-declared-continuous.md)
@@ -684,6 +690,7 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [Open: a retry returns the original outcome for only an hour](retry-window-is-one-hour.md)
 - [A returning voter ended the cover of a step back](returning-voter-ends-covered-step-back.md)
 - [A reused name refuses backdated tokens for five minutes](reuse-refuses-backdated-token.md)
+- [In format 5, `apply` searched the audit log once for each new user](reuse-search-repeats-for-each-user.md)
 - [A new action set revived the grants of a pruned one](reused-action-set-revives-grants.md)
 - [A reused name read the former user's ended grants](reused-name-reads-former-grants.md)
 - [Behind a load balancer, a busy client's revokes stayed at a replica that was cut off](revocation-connection-stays-at-failed-replica.md)
@@ -728,6 +735,7 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [A scoped watch omitted two kinds of change that ended access](scoped-watch-omits-ends-of-access.md)
 - [The SDK trusted an expired or replaced server key](sdk-trusts-ended-server-key.md)
 - [An audit search listed the end of one membership several times](search-lists-membership-end-twice.md)
+- [`--returning` for a new hire's second account reinstated a leaver's certificate](second-account-joins-earlier-holder.md)
 - [An operation ID from between two clock steps ran again](second-clock-step-reopens-ids.md)
 - [A second version of an entry was applied](second-entry-escapes-comparison.md)
 - [Five machines from before the first boot founded an empty cluster](second-first-boot.md)
@@ -834,7 +842,7 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [A tenant's issuer joined the groups of a tenant whose prefix started with its own](tenant-prefixes-overlap.md)
 - [A candidate led one term twice, and an acknowledged revoke was lost](term-led-twice.md)
 - [Terraform lifted a deny rule that both configurations declared](terraform-count-lifts-deny-rule.md)
-- [Terraform cannot destroy a deny rule that the configuration has at another address (open)](terraform-destroy-fails-for-moved-deny-rule.md)
+- [Terraform cannot destroy a deny rule that the configuration has at another address (partly open)](terraform-destroy-fails-for-moved-deny-rule.md)
 - [Terraform gave a leaver's rights to the next user of its name after drift or a changed key](terraform-drift-accepts-a-reuse.md)
 - [In Terraform, an ended membership removed a later one](terraform-ended-shift-removes-current-shift.md)
 - [In Terraform, an invalid pattern destroyed the working grant](terraform-invalid-pattern-destroys-grant.md)
@@ -906,6 +914,7 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [`--until` refused a directory whose follower had continued through a restore](until-refuses-directory-after-restore.md)
 - [The update hook admitted a second release while the first restarted its check replicas](update-hook-ignores-check-replicas.md)
 - [Open: the update hook admits a second release if the first one's check replica restarts for over 2 minutes](update-hook-misses-a-slow-restart.md)
+- [An update of a user that had not started yet kept its certificate suspended](update-of-staged-user-keeps-links-suspended.md)
 - [Format 6 deleted a certificate's approval, and refused those for a service account](upgrade-deletes-approval-of-unknown-holder.md)
 - [The upgrade joined two accounts without extending the suspension of one](upgrade-joins-accounts-without-suspension.md)
 - [The first activation of a user from before format 5 made its rights dormant](upgrade-makes-first-activation-dormant.md)
