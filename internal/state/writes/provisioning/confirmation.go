@@ -225,7 +225,10 @@ func separateNewHire(e *execution.Context, user *pb.DirectoryEntry) {
 	e.Directory.PutEntryHistory(user, history)
 	indexDormantGroups(e, user, nil)
 	separatePeople(e, present, earlier, user.Target)
-	moveFormerExternalIDs(e, present.DirectorySubjects, earlier.PersonId, present.PersonId)
+	// Without a merge, the earlier holder may have had the external ID of any deleted user.
+	if slices.ContainsFunc(activations, (*wire.StoredActivation).GetJoinsEarlierHolder) {
+		moveFormerExternalIDs(e, present.DirectorySubjects, earlier.PersonId, present.PersonId)
+	}
 	if len(activations) > 1 {
 		people.MarkUndecided(earlier)
 	}

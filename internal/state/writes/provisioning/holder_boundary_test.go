@@ -3,6 +3,7 @@ package provisioning_test
 import (
 	"testing"
 
+	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/state/statetest"
 )
 
@@ -129,4 +130,13 @@ func TestExternalIDOfADeletedUserOutlastsAMerge(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestNewHireOfAReactivatedEntryLeavesTheExternalIDWithTheLeaver(t *testing.T) {
+	f := statetest.NewFixture(t)
+	runDirectorySteps(f, "link old key, create old 1, deactivate old, activate old, create second 1, delete second")
+	user := f.OpenTables().GetUserTable().GetEntry(pb.DirectoryEntry_TARGET, "old")
+	putActiveUser(f, user.EntryId, "nickname", "old", int(user.Revision))
+	runDirectorySteps(f, "confirm old NEW_HIRE, suspend key, create back 1")
+	expectSuspension(f, "back", true)
 }
