@@ -475,6 +475,7 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [Open: the bucket keeps a gap in the log after the loss of the follower's directory](new-follower-leaves-gap-in-log.md)
 - [A new hire whose name differed only in letter case inherited the leaver's roles](new-hire-in-other-case-inherits-role.md)
 - [A new user with a leaver's name stayed a delegate](new-hire-stays-delegate.md)
+- [`--new-hire` moved a leaver's `externalId` to the new hire](new-hire-takes-leavers-external-id.md)
 - [In a clock outage, a new leader could crash after changing a proposal that it had sent](new-leader-changes-queued-proposal.md)
 - [A new leader of three voters never committed](new-leader-stalls-three-voters.md)
 - [A new leader that lacked links prolonged a stall by half a second](new-leader-waits-for-old-links.md)

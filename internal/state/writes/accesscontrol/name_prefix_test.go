@@ -1,8 +1,10 @@
 package accesscontrol_test
 
 import (
+	"errors"
 	"testing"
 
+	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/state"
 	"polaris.example/grantd/internal/state/migration"
@@ -118,4 +120,19 @@ func TestLostScopeOfAPresentTenantAdmitsNoNestedPrefix(t *testing.T) {
 	}
 	f.RunWrite("admin", `remove_role {subject: "outer" role: "issuer" scopes: "acme-eu/**"}`)
 	f.ExpectRefusal("admin", apierror.FailedPrecondition, tenantRoleFormat, "inner", "acme-eu/**", "acme-eu-")
+}
+
+func TestKnownIssueLostScopeOfATenantWithoutARoleAdmitsANestedPrefix(t *testing.T) {
+	f := statetest.NewFixture(t)
+	for _, scope := range []string{"acme/**", "eu/**"} {
+		f.RunWrite("admin", tenantRoleFormat, "outer", scope, "acme-")
+	}
+	f.RunWrite("outer", `create_group {group: "acme-eu-admins"}`)
+	f.RunWrite("admin", `remove_role {subject: "outer" role: "issuer"}`)
+	testutil.ExpectFailure(t, "the prefix is accepted", func() error {
+		if f.Machine.GetSummary().Access.TenantNames.CheckNewPrefix("name_prefix", "acme-eu-", []string{"eu/**"}) == nil {
+			return errors.New("the prefix is accepted, expected a refusal because it takes the group acme-eu-admins")
+		}
+		return nil
+	})
 }
