@@ -70,6 +70,8 @@ type follower struct {
 	// adopted is the newest backup in the bucket of a directory that started without a generation, and adoptedNumber its generation.
 	adopted       *Description
 	adoptedNumber int
+	// isGapProcessed belongs to fillLogGap.
+	isGapProcessed bool
 	// auditRetryTimes has the time of the next request for each gap in audit, by its first sequence. It belongs to copyAuditSegments.
 	auditRetryTimes map[uint64]time.Time
 
@@ -128,7 +130,7 @@ func Follow(ctx context.Context, cluster Cluster, options FollowOptions) (err er
 	if f.Once {
 		for _, step := range []func(context.Context) error{
 			f.copyLog, f.renewBackup, f.copyAuditSegments, f.uploadLog, f.uploadBackupsAndAudit,
-			f.verifyCurrentGeneration, f.reportUploadedLog, f.deleteOldGenerations,
+			f.verifyCurrentGeneration, f.reportUploadedLog, f.deleteOldGenerations, f.fillLogGap,
 		} {
 			if err := step(ctx); err != nil {
 				return err
@@ -149,6 +151,9 @@ func Follow(ctx context.Context, cluster Cluster, options FollowOptions) (err er
 	})
 	group.Go(func() error {
 		return f.repeatStep(ctx, "report the uploaded log", f.reportUploadedLog, logPollInterval, uploadInterval)
+	})
+	group.Go(func() error {
+		return f.repeatStep(ctx, "fill the gap in the bucket's log", f.fillLogGap, uploadInterval, maxBackupRetryDelay)
 	})
 	group.Go(func() error {
 		return f.repeatStep(ctx, "delete old backups", f.deleteOldGenerations, uploadInterval, maxBackupRetryDelay)

@@ -197,18 +197,9 @@ func (g *generation) getLastPosition() storage.Position {
 // Unless isFinalCopy, the voter does not count the generation's entries as copied.
 func (g *generation) copyLog(ctx context.Context, cluster Cluster, isFinalCopy bool) (*pb.ReadLogSegmentResponse, error) {
 	for targetIndex := uint64(0); ; {
-		last := g.getLastPosition()
-		request := &pb.ReadLogSegmentRequest{AfterIndex: last.Index, AfterHash: last.Hash[:], UploadIsFailing: !isFinalCopy}
-		response, err := cluster.ReadLogSegment(ctx, request)
-		if err != nil || len(response.Segment) == 0 {
+		response, segment, err := fetchSegment(ctx, cluster, g.getLastPosition(), isFinalCopy)
+		if segment == nil {
 			return response, err
-		}
-		segment, err := logarchive.ReadSegment(bytes.NewReader(response.Segment))
-		if err == nil && segment.Previous != last {
-			err = fmt.Errorf("it follows entry %s, expected %s", segment.Previous, last)
-		}
-		if err != nil {
-			return nil, fmt.Errorf("the cluster sent an invalid log segment: %w", err)
 		}
 		if err := g.log.AppendSegment(segment.Span, response.Segment); err != nil {
 			return nil, err
@@ -221,4 +212,23 @@ func (g *generation) copyLog(ctx context.Context, cluster Cluster, isFinalCopy b
 			return response, nil
 		}
 	}
+}
+
+// fetchSegment returns the segment after last, which is nil after an error or if the response has none.
+func fetchSegment(
+	ctx context.Context, cluster Cluster, last storage.Position, isFinalCopy bool,
+) (*pb.ReadLogSegmentResponse, *logarchive.Segment, error) {
+	request := &pb.ReadLogSegmentRequest{AfterIndex: last.Index, AfterHash: last.Hash[:], UploadIsFailing: !isFinalCopy}
+	response, err := cluster.ReadLogSegment(ctx, request)
+	if err != nil || len(response.Segment) == 0 {
+		return response, nil, err
+	}
+	segment, err := logarchive.ReadSegment(bytes.NewReader(response.Segment))
+	if err == nil && segment.Previous != last {
+		err = fmt.Errorf("it follows entry %s, expected %s", segment.Previous, last)
+	}
+	if err != nil {
+		return nil, nil, fmt.Errorf("the cluster sent an invalid log segment: %w", err)
+	}
+	return response, segment, nil
 }

@@ -71,7 +71,7 @@ func TestUpload(t *testing.T) {
 		"a new directory continues the bucket":      checkNewDirectory,
 		"a new directory copies during an outage":   checkNewDirectoryDuringOutage,
 		"a new directory fills an audit gap":        checkAuditGapIsFilled,
-		"a new directory fills a gap in the log":    checkKnownIssueNewDirectoryLeavesAGap,
+		"a new directory fills a gap in the log":    checkNewDirectoryFillsTheLogGap,
 		"a lost manifest stops no upload":           checkLostManifest,
 		"a deleted generation stops no upload":      checkDeletedGeneration,
 		"a generation is deleted between two runs":  checkGenerationDeletedBetweenRuns,
