@@ -155,6 +155,7 @@ The [glossary](../docs/glossary.md) defines the terms. An entry's figures, names
 |  | [peer-comparison-on-vm-settings](measurements/peer-comparison-on-vm-settings.md) | How do six voters with a confirmer compare with SpiceDB and OpenFGA? |
 |  | [seeds-of-0.5.0](measurements/seeds-of-0.5.0.md) | How many seeds ran on version 0.5.0, and what did they find? |
 |  | [promises-of-0.5.0](measurements/promises-of-0.5.0.md) | Did recorded histories on real processes keep the promises? |
+|  | [promises-of-0.6.0](measurements/promises-of-0.6.0.md) | Do they still, with tenants, linked people, disk faults and a data loss? |
 |  | [first-release-performance](measurements/first-release-performance.md) | What did version 0.1.0 measure on one machine? |
 |  | [first-release-scaling](measurements/first-release-scaling.md) | What did it measure on separate machines? |
 |  | [second-release-machines](measurements/second-release-machines.md) | What did version 0.2.0 and its agents measure there? |

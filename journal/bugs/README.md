@@ -472,7 +472,7 @@ Each entry has a bug's symptom, cause, fix and test, as of the time of writing. 
 - [A nesting showed a tenant another tenant's group](nesting-reveals-other-tenant.md)
 - [The command of version 0.6.0 could not accept a data loss at earlier nodes](new-command-cannot-accept-data-loss.md)
 - [A follower that continued a prefix never filled a gap in its audit archive](new-follower-keeps-audit-gap.md)
-- [Open: the bucket keeps a gap in the log after the loss of the follower's directory](new-follower-leaves-gap-in-log.md)
+- [The bucket kept a gap in the log after the loss of the follower's directory](new-follower-leaves-gap-in-log.md)
 - [A new hire whose name differed only in letter case inherited the leaver's roles](new-hire-in-other-case-inherits-role.md)
 - [A new user with a leaver's name stayed a delegate](new-hire-stays-delegate.md)
 - [`--new-hire` moved a leaver's `externalId` to the new hire](new-hire-takes-leavers-external-id.md)
