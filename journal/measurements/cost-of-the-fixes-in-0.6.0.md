@@ -1,25 +1,33 @@
 # What the fixes in version 0.6.0 cost
 
-Under `polaris-vm`, the median CPU time of a check rose by 3%, and its p50 by 2%. The ranges overlap, as do those of revokes and memory. No run had a wrong answer.
+Under `polaris-vm`, three runs of each commit show no cost: no median of commit 3b2469d2 is above the range of version 0.5.0. No run had a wrong answer.
+The host was noisy and the ranges are wide, so a cost of a few percent is not excluded. The quietest runs suggest 2 to 4% more CPU time per check.
 
 ## The second comparison, with equal links
 
-It repeats the [first one](#method) with commit b27bc1c5 as the later commit. A third copy of that commit's binary was the generator, so the nodes of both commits talked through the delay proxy within a site.
+It repeats the [first one](#method) with commit 3b2469d2 as the later commit. A third copy of that commit's binary was the generator, so the nodes of both commits talked through the delay proxy within a site.
 The check latencies therefore do not compare with the published ones. A cell is the median and the range of three alternating runs.
 
-| | 8198122d | b27bc1c5 |
+| | 8198122d | 3b2469d2 |
 |---|---|---|
-| Wrong answers, failed checks and failed writes, of 9.6M checks in each run | 0 | 0 |
-| Check p50, ms | 0.768 (0.760–0.816) | 0.784 (0.768–0.840) |
-| Check p99, ms | 2.85 (2.66–3.20) | 2.94 (2.72–6.27) |
-| Revoke p50, ms (median only) | 104.4 | 104.4 |
-| Revoke p99, ms | 117.8 | 118.8 (118.8–127.0) |
-| CPU per check, µs | 131.5 (129.0–136.7) | 136.0 (132.9–137.6) |
-| CPU per write on all replicas, µs (median only) | 2,061 | 1,971 |
-| Peak resident memory of a replica, MiB (median only) | 1,111 | 1,104 |
-| Time to load the grants, s (median only) | 78.5 | 82.0 |
+| Steal, % | 2.6 (0.20–13.0) | 0.13 (0.09–12.9) |
+| Wrong answers and failed writes | 0 | 0 |
+| Failed checks, of 9.6M in each run | 0 (0–1,405) | 0 |
+| Check p50, ms | 0.808 (0.792–0.848) | 0.768 (0.768–0.920) |
+| Check p99, ms | 3.46 (2.85–38.9) | 2.85 (2.75–9.09) |
+| Revoke p50, ms | 105.5 (104.4–105.5) | 104.4 (104.4–106.5) |
+| Revoke p99, ms | 119.8 (117.8–215.0) | 119.8 (118.8–135.2) |
+| CPU per check, µs | 136.1 (130.9–140.2) | 136.0 (133.7–144.8) |
+| CPU per write on all replicas, µs | 2,152 (2,071–2,259) | 2,190 (2,111–2,425) |
+| Peak resident memory of a replica, MiB | 1,110 (1,083–1,136) | 1,103 (1,087–1,104) |
+| Time to load the grants, s | 87.4 (78.3–104.2) | 82.6 (79.2–93.3) |
 
-The later commit's third run had 6.3% steal, and the p99 of 6.27 ms. The reports themselves were not kept.
+The third run of each commit had 13% steal, and the highest p99 values. The 1,405 failed checks were late answers in that run. The earlier commit's first run had 2.6% steal, so **its medians are inflated, and the lower latencies are no gain**.
+The runs with at most 0.2% steal used 130.9 µs per check before the fixes (one run), and 133.7 and 136.0 µs after them. The reports themselves were not kept.
+
+The same comparison with the intermediate commit b27bc1c5 had no wrong answer and no failed call. From 8198122d to that commit, the median CPU time per check went from 131.5 (129.0–136.7) to 136.0 µs (132.9–137.6),
+the check p50 from 0.768 (0.760–0.816) to 0.784 ms (0.768–0.840), and the p99 from 2.85 (2.66–3.20) to 2.94 ms (2.72–6.27, the last with 6.3% steal). The revoke p50 stayed at 104.4 ms, and its p99 went from 117.8 to 118.8 ms.
+CPU per write went from 2,061 to 1,971 µs, peak memory from 1,111 to 1,104 MiB, and the load time from 78.5 to 82.0 s.
 
 The rest of this entry is the first comparison. **It cannot tell what the fixes cost a check**, because its two commits had [different links within a site](#the-links-within-a-site-differed).
 
