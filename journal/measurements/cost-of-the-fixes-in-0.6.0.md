@@ -3,6 +3,17 @@
 Under `polaris-vm`, three runs of each commit show no cost: no median of commit 3b2469d2 is above the range of version 0.5.0. No run had a wrong answer.
 The host was noisy and the ranges are wide, so a cost of a few percent is not excluded. The quietest runs suggest 2 to 4% more CPU time per check.
 
+## Availability, format and protocol
+
+Each [bug's entry](../bugs/README.md) has the cost of its own fix. These affect every cluster:
+
+| Kind | Cost |
+|---|---|
+| Availability | Voters that derive different results without a quorum for either refuse all calls. The correction of a step back of the witnesses can need `accept-time`. A cold start waits up to 1 s longer beside a one-way link. |
+| Format | Cluster format 6, which version 0.5.0 cannot open. The way back is a [restore](../../docs/upgrading.md). |
+| Protocol | A quorum round needs a new answer of each counted voter's witness. A replica publishes one more view for each report. |
+| Programs | The [breaking changes](../../CHANGELOG.md#breaking-changes) refuse some input that version 0.5.0 accepted. |
+
 ## The second comparison, with equal links
 
 It repeats the [first one](#method) with commit 3b2469d2 as the later commit. A third copy of that commit's binary was the generator, so the nodes of both commits talked through the delay proxy within a site.
